@@ -1,0 +1,6 @@
+package io.kopra.api;
+
+/** A named function that runs at a group's leader. */
+public interface Procedure {
+    String getName();
+}

@@ -1,0 +1,19 @@
+package io.kopra.api;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Scan;
+import org.jspecify.annotations.Nullable;
+
+/** An ordered map of rows at one position. Keys compare as unsigned bytes. */
+public interface RowReader {
+    /** Returns the value of {@code key}, or null if the row is absent. */
+    @Nullable
+    ByteString getValue(ByteString key);
+
+    /**
+     * Returns one page of {@code scan}. The page ends after the scan's limit, or after the row that brings its keys
+     * and values to {@link Limits#MAX_PAGE_BYTES}; only then is {@code has_more} set.
+     */
+    QueryResult scanRows(Scan scan);
+}

@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.1.0</version></parent>
+  <artifactId>kopra-bench</artifactId>
+  <description>Workloads and load generator</description>
+
+  <dependencies>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-mail</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,66 @@
+package io.kopra.core;
+
+import java.time.Duration;
+
+/**
+ * The configuration of the protocol on one node.
+ *
+ * @param address where other nodes reach this one, as host:port
+ */
+public record NodeSettings(String nodeName, String address, Timing timing, Capacity capacity, ReadPolicy readPolicy) {
+    /** Which replicas serve current reads without a message to another site. */
+    public enum ReadPolicy {
+        /** The leader, and each full replica that reads the group often. */
+        ADAPTIVE,
+        /**
+         * None: every current read asks a majority, at the cost of a round trip. For hosts whose monotonic clock can
+         * stop while they are suspended (journal/coordinator.md).
+         */
+        QUORUM
+    }
+
+    /**
+     * Timeouts. Heartbeat, suspicion and retry intervals are fractions of {@code leaseDuration}.
+     *
+     * @param maxClockDrift the highest relative error of a monotonic clock's rate
+     * @param promotionDelay how long a full site is down before a witness takes over its rows
+     * @param replacementDelay how long a node is down before other nodes of its site take over its shards
+     * @param deduplicationWindow how long a group remembers a transaction id, at least
+     * @param scrubInterval the time in which each group's replicas are compared once
+     */
+    public record Timing(
+            Duration leaseDuration,
+            double maxClockDrift,
+            Duration procedureTimeout,
+            Duration promotionDelay,
+            Duration replacementDelay,
+            Duration deduplicationWindow,
+            Duration scrubInterval) {
+        public static final Timing DEFAULT = new Timing(
+                Duration.ofSeconds(2),
+                0.01,
+                Duration.ofSeconds(1),
+                Duration.ofMinutes(30),
+                Duration.ofHours(1),
+                Duration.ofMinutes(10),
+                Duration.ofDays(7));
+    }
+
+    /**
+     * Memory bounds.
+     *
+     * @param maxCachedGroups idle groups above this count leave the heap
+     * @param maxBufferedBytes bounds each of: admitted requests, log entries on the heap, and unwritten batches
+     * @param maxRedoBytes the WAL bytes after which a changed group is written to the store; bounds restart time
+     * @param watchHistoryBytes the size of the off-heap buffer of recent changes that watches resume from
+     */
+    public record Capacity(int maxCachedGroups, long maxBufferedBytes, long maxRedoBytes, int watchHistoryBytes) {
+        public static Capacity computeForHeap(long heapBytes) {
+            return new Capacity(
+                    (int) Math.min(heapBytes / 2048, 16_000_000),
+                    Math.clamp(heapBytes / 10, 40L << 20, 512L << 20),
+                    256L << 20,
+                    (int) Math.min(heapBytes / 16, 256 << 20));
+        }
+    }
+}

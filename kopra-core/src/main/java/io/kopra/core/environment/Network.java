@@ -1,0 +1,16 @@
+package io.kopra.core.environment;
+
+import io.kopra.core.proto.Frame;
+
+/** One-way delivery of frames to other nodes. */
+public interface Network {
+    /** An upper bound on an encoded frame. */
+    int MAX_FRAME_BYTES = 96 << 20;
+
+    /**
+     * Sends {@code frame} to the node at {@code address}. The frame is dropped if the lane has no connection or its
+     * bounded queue is full. The protocol is correct under loss, duplication and reordering, and is fastest when each
+     * lane keeps its order.
+     */
+    void sendFrame(String address, Lane lane, Frame frame);
+}

@@ -1,0 +1,35 @@
+package io.kopra.core.environment;
+
+import io.kopra.core.proto.WalBatch;
+import java.util.List;
+
+/**
+ * A write-ahead log in front of an ordered store. After a crash the WAL holds at least every batch that was reported
+ * as synced, and the store holds the writes of some prefix of those batches. A failed write or sync stops the process.
+ */
+public interface Storage {
+    /** Turns a WAL batch into the store writes that redo it. */
+    interface BatchReplayer {
+        List<StoreWrite> replayBatch(long sequence, WalBatch records);
+    }
+
+    /**
+     * Replays the WAL from the {@link StorageBatch#redoSequence} that is durable in the store, and blocks until the
+     * returned writes are applied. Called once, before any batch is submitted. Every replayed batch is durable.
+     *
+     * @return the sequence of the last batch that was ever appended and kept, or 0
+     */
+    long replayWal(BatchReplayer replayer);
+
+    /**
+     * Appends and syncs the batch, runs {@code onSynced}, applies its writes, and runs {@code onWritten}. Callbacks of
+     * each kind run in batch order. The caller bounds the bytes in flight.
+     */
+    void submitBatch(StorageBatch batch, Runnable onSynced, Runnable onWritten);
+
+    /** Returns a view that has the writes of every batch whose {@code onWritten} has run, and maybe later ones. */
+    StoreSnapshot acquireSnapshot();
+
+    /** Returns whether free disk space is below the reserve that deletes, compaction and recovery need. */
+    boolean isDiskFull();
+}

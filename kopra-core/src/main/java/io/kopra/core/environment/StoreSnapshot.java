@@ -1,0 +1,22 @@
+package io.kopra.core.environment;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** An unchanging view of the store. Its reads may block, so they run on workers; any thread may call any method. */
+public interface StoreSnapshot extends AutoCloseable {
+    /** Receives the rows of a scan, and returns whether the scan continues. */
+    interface RowVisitor {
+        boolean visitRow(ByteString key, ByteString value);
+    }
+
+    @Nullable
+    ByteString getValue(Table table, ByteString key);
+
+    /** Visits the keys from {@code start} up to, and excluding, {@code end}, in unsigned byte order or its reverse. */
+    void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor);
+
+    /** Called exactly once for each {@link Storage#acquireSnapshot}, after the last read. */
+    @Override
+    void close();
+}

@@ -1,0 +1,13 @@
+package io.kopra.core.environment;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs work that may block, such as store reads and procedures, off the event loop. */
+public interface Workers {
+    /**
+     * Runs {@code job} on another thread and passes its result to {@code onResult} on the event loop. Jobs may finish
+     * in any order, and one that blocks must not delay the others. A job that throws stops the process.
+     */
+    <T> void submitJob(Supplier<T> job, Consumer<T> onResult);
+}

@@ -1,0 +1,16 @@
+package io.kopra.core.transaction;
+
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.GroupState;
+
+/** What the leader does with one write. */
+public sealed interface Evaluation {
+    Response response();
+
+    /** Appends an entry, and sends {@code response} when it commits. */
+    record Append(Response response, Effects effects, GroupState state) implements Evaluation {}
+
+    /** Appends nothing, and sends {@code response} as a current read, after the evaluated log has committed. */
+    record Answer(Response response) implements Evaluation {}
+}

@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.1.0</version></parent>
+  <artifactId>kopra-storage</artifactId>
+  <description>Write-ahead log and RocksDB store</description>
+
+  <dependencies>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-core</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.8.1</version><classifier>linux64</classifier></dependency>
+  </dependencies>
+</project>

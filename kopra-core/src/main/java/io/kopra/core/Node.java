@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The protocol of one node. One thread, the event loop, calls every method; after each run of events it calls {@link
  * #finishIteration}.
  */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Node {
     /** The version of the peer protocol. */
     public static final int FORMAT_VERSION = 1;

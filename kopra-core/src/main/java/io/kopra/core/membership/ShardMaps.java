@@ -1,0 +1,83 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Creates the first shard map of a cluster. */
+public final class ShardMaps {
+    private static final Set<Integer> SITE_COUNTS = Set.of(1, 3, 5);
+
+    private ShardMaps() {}
+
+    /**
+     * Returns a map with version 1 and epochs 1. The nodes of each site get equal contiguous shard ranges, so when the
+     * sites have equal node counts, a node has one peer in each other site.
+     *
+     * @param nodes the name, site index and address of each node; they get member ids 1 to n, in this order
+     * @throws IllegalArgumentException if the topology is invalid
+     */
+    public static ShardMap createShardMap(String clusterId, List<Site> sites, List<Member> nodes, int shardCount) {
+        validateSites(sites);
+        requireDistinct("node name", nodes, Member::getNodeName);
+        requireDistinct("node address", nodes, Member::getAddress);
+        ShardMap.Builder shardMap =
+                ShardMap.newBuilder().setClusterId(clusterId).setVersion(1).addAllSites(sites);
+        for (Member node : nodes) {
+            if (node.getSite() < 0 || node.getSite() >= sites.size()) {
+                throw new IllegalArgumentException("Node %s has site index %d, but the site count is %d"
+                        .formatted(node.getNodeName(), node.getSite(), sites.size()));
+            }
+            shardMap.addMembers(node.toBuilder().setMemberId(shardMap.getMembersCount() + 1));
+        }
+        for (int shard = 0; shard < shardCount; shard++) {
+            shardMap.addShards(Shard.newBuilder().setEpoch(1));
+        }
+        for (int site = 0; site < sites.size(); site++) {
+            assignShards(shardMap, site);
+        }
+        return shardMap.build();
+    }
+
+    private static void assignShards(ShardMap.Builder shardMap, int site) {
+        List<Member> members = shardMap.getMembersList().stream()
+                .filter(member -> member.getSite() == site)
+                .toList();
+        int shardCount = shardMap.getShardsCount();
+        if (members.isEmpty() || members.size() > shardCount) {
+            throw new IllegalArgumentException("Site %s has %d nodes; it needs from 1 to the shard count, %d"
+                    .formatted(shardMap.getSites(site).getName(), members.size(), shardCount));
+        }
+        for (int shard = 0; shard < shardCount; shard++) {
+            Member voter = members.get((int) ((long) shard * members.size() / shardCount));
+            shardMap.getShardsBuilder(shard).addMemberIds(voter.getMemberId());
+        }
+    }
+
+    private static void validateSites(List<Site> sites) {
+        if (!SITE_COUNTS.contains(sites.size())) {
+            throw new IllegalArgumentException("A cluster has 1, 3 or 5 sites, not " + sites.size());
+        }
+        requireDistinct("site name", sites, Site::getName);
+        long witnessOnlyCount = sites.stream().filter(Site::getIsWitnessOnly).count();
+        if (witnessOnlyCount > sites.size() / 2) {
+            throw new IllegalArgumentException("%d of %d sites are witness-only, but a majority must hold full replicas"
+                    .formatted(witnessOnlyCount, sites.size()));
+        }
+    }
+
+    private static <T> void requireDistinct(String fieldName, List<T> elements, Function<T, String> getField) {
+        Set<String> values = new HashSet<>();
+        for (T element : elements) {
+            String value = getField.apply(element);
+            if (!values.add(value)) {
+                throw new IllegalArgumentException("Duplicate %s: %s".formatted(fieldName, value));
+            }
+        }
+    }
+}

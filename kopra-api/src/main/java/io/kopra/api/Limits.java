@@ -1,19 +1,53 @@
 package io.kopra.api;
 
+import io.kopra.api.proto.ErrorCode;
+
 /** The size limits of requests. A request past a limit is refused with {@code LIMIT_EXCEEDED}. */
 public final class Limits {
     public static final int MAX_GROUP_ID_BYTES = 256;
     public static final int MAX_KEY_BYTES = 4 << 10;
     public static final int MAX_VALUE_BYTES = 1 << 20;
+
+    /** The sum of a transaction's keys, values, range bounds and encoded messages. */
     public static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
     public static final int MAX_MUTATIONS = 100_000;
+
+    /** A message counts once for each receiver. */
     public static final int MAX_MESSAGES = 10_000;
+
+    /** The nesting depth of messages whose conditional writes enqueue further messages. */
+    public static final int MAX_MESSAGE_DEPTH = 8;
+
+    public static final int MAX_PROCEDURE_NAME_BYTES = 256;
+
+    /** The return value of a procedure. */
+    public static final int MAX_RESULT_BYTES = 1 << 20;
+
+    /** The queries of one read request. */
+    public static final int MAX_QUERIES = 1_000;
+
+    /** The sum of the keys and values that one read request returns. */
+    public static final int MAX_READ_BYTES = 16 << 20;
+
+    /** An encoded request, response or batch: the largest transaction or read, plus its framing. */
+    public static final int MAX_WIRE_MESSAGE_BYTES = 24 << 20;
 
     /** A page of a scan ends at this size. */
     public static final int MAX_PAGE_BYTES = 1 << 20;
+
+    /** A page of a scan ends at this row count, also if the scan names a higher limit. */
+    public static final int MAX_PAGE_ROWS = 100_000;
 
     /** The row limit of a scan that names none. */
     public static final int DEFAULT_PAGE_ROWS = 1_000;
 
     private Limits() {}
+
+    /** Throws {@code LIMIT_EXCEEDED} if {@code value} is above {@code limit}. {@code name} includes the unit. */
+    public static void checkLimit(String name, long value, long limit) {
+        if (value > limit) {
+            throw new KopraException(ErrorCode.LIMIT_EXCEEDED, name + " is " + value + ", above the limit of " + limit);
+        }
+    }
 }

@@ -1,0 +1,114 @@
+package io.kopra.api;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Writes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction that reads from a {@link RowReader} and collects its writes in memory. */
+public final class BufferedTransaction implements Transaction {
+    private final String groupId;
+    private final LongSupplier position;
+    private final WriteBuffer buffer = new WriteBuffer();
+    private final RowReader rows;
+    private final List<QueueMessage> messages = new ArrayList<>();
+    private long messageBytes;
+    private long receiverCount;
+
+    public BufferedTransaction(String groupId, long position, RowReader base) {
+        this(groupId, () -> position, base);
+    }
+
+    /** For a reader whose position is determined by its first read. */
+    public BufferedTransaction(String groupId, LongSupplier position, RowReader base) {
+        this.groupId = groupId;
+        this.position = position;
+        this.rows = buffer.readThrough(base);
+    }
+
+    @Override
+    public String getGroupId() {
+        return groupId;
+    }
+
+    @Override
+    public long getPosition() {
+        return position.getAsLong();
+    }
+
+    @Override
+    public @Nullable ByteString getValue(Key key) {
+        RequestValidator.validateKey(key.bytes());
+        return rows.getValue(key.bytes());
+    }
+
+    @Override
+    public List<@Nullable ByteString> getValues(List<Key> keys) {
+        List<ByteString> encodedKeys = new ArrayList<>(keys.size());
+        for (Key key : keys) {
+            RequestValidator.validateKey(key.bytes());
+            encodedKeys.add(key.bytes());
+        }
+        return rows.getValues(encodedKeys);
+    }
+
+    @Override
+    public QueryResult scanPage(Scan scan) {
+        RequestValidator.validateRange(scan.getRange());
+        return rows.scanRows(scan);
+    }
+
+    @Override
+    public void putValue(Key key, ByteString value) {
+        applyMutation(Mutations.createPut(key.bytes(), value));
+    }
+
+    @Override
+    public void deleteRow(Key key) {
+        applyMutation(Mutations.createDelete(key.bytes()));
+    }
+
+    @Override
+    public void deleteRange(KeyRange range) {
+        applyMutation(Mutations.createDeleteRange(range));
+    }
+
+    public void applyMutation(Mutation mutation) {
+        RequestValidator.validateMutation(mutation);
+        buffer.applyMutation(mutation);
+        checkTotals();
+    }
+
+    @Override
+    public void enqueueMessage(QueueMessage message) {
+        RequestValidator.validateMessage(message);
+        messages.add(message);
+        messageBytes += message.getSerializedSize();
+        receiverCount += message.getReceiverGroupIdsCount();
+        checkTotals();
+    }
+
+    public boolean hasWrites() {
+        return !buffer.isEmpty() || !messages.isEmpty();
+    }
+
+    /** Returns the net writes. Throws if their totals are past a limit, also if the caller caught that before. */
+    public Writes getWrites() {
+        checkTotals();
+        return Writes.newBuilder()
+                .addAllMutations(buffer.getMutations())
+                .addAllMessages(messages)
+                .build();
+    }
+
+    private void checkTotals() {
+        RequestValidator.checkTotals(buffer.getMutationCount(), receiverCount, buffer.getByteCount() + messageBytes);
+    }
+}

@@ -1,0 +1,232 @@
+package io.kopra.bench;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code kopra bench}, as a picocli mixin. A program may also assign the fields. */
+public final class BenchOptions {
+    private static final int RATE_PER_THREAD = 75_000;
+
+    @Option(
+            names = "--groups",
+            paramLabel = "N",
+            description = "Groups of all generators together. Default: 10000; fanout: 3000.")
+    public @Nullable Integer groupCount;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "PER_SECOND",
+            description =
+                    "Transactions per second of all generators together; for calendar, bookings. Default: mail and"
+                            + " outage 1000, mail-write and calendar 500, watch 100, fanout 1.")
+    public @Nullable Double ratePerSecond;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Measured time, without loading and warm-up. Default: ${DEFAULT-VALUE}.")
+    public int durationSeconds = 30;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Traffic before the measured time. Default: ${DEFAULT-VALUE}.")
+    public int warmupSeconds = 10;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Seed of data and traffic. Default: ${DEFAULT-VALUE}.")
+    public long seed = 1;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "SECONDS",
+            description = "Timeout of one transaction, retries included. Default: ${DEFAULT-VALUE}.")
+    public int timeoutSeconds = 10;
+
+    @Option(
+            names = "--round-trips",
+            paramLabel = "LIST",
+            description =
+                    "Round trips in ms that set the latency budgets, as a-b=30,a-c=40,... or `measured` to ask the"
+                            + " nodes. Default: those of the local cluster.")
+    public String roundTrips = "a-b=30,a-c=40,a-d=70,a-e=90,b-c=35,b-d=60,b-e=80,c-d=45,c-e=65,d-e=30";
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Threads that start transactions. Default: one per " + RATE_PER_THREAD + " a second.")
+    public @Nullable Integer threadCount;
+
+    @Option(
+            names = "--group-prefix",
+            paramLabel = "TEXT",
+            description = "Prefix of the group ids. Default: a new one for each run.")
+    public @Nullable String groupPrefix;
+
+    @Option(
+            names = "--reuse-groups",
+            description = "Read the groups that an earlier run loaded under --group-prefix instead of loading them.")
+    public boolean reusesGroups;
+
+    @Option(
+            names = "--load-concurrency",
+            paramLabel = "N",
+            description = "Groups that are loaded or verified at once. Default: 1000, or 1% of the groups up to 16000.")
+    public @Nullable Integer loadConcurrency;
+
+    @Option(
+            names = "--verify-unwritten",
+            paramLabel = "FRACTION",
+            description = "mail, outage: the fraction that is verified of the groups that only the load wrote."
+                    + " Default: ${DEFAULT-VALUE}.")
+    public double verifiedUnwrittenFraction = 1;
+
+    @Option(
+            names = "--median-messages",
+            paramLabel = "N",
+            description = "mail, outage: median of the preloaded mailbox sizes. Default: ${DEFAULT-VALUE}.")
+    public int medianMessageCount = 2;
+
+    @Option(
+            names = "--uniform-sites",
+            description = "mail-write: choose each client's site uniformly instead of using the group's home.")
+    public boolean usesUniformSites;
+
+    @Option(names = "--all-full-replicas", description = "Make every site a full replica of every group.")
+    public boolean usesAllFullReplicas;
+
+    @Option(
+            names = "--form",
+            paramLabel = "FORM",
+            description = "calendar: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    public TransactionForm form = TransactionForm.PROCEDURE;
+
+    @Option(
+            names = "--read-rate",
+            paramLabel = "PER_SECOND",
+            description = "calendar: current reads per second, beside the bookings. Default: ${DEFAULT-VALUE}.")
+    public double readRatePerSecond = 500;
+
+    @Option(
+            names = "--receivers",
+            paramLabel = "N",
+            description = "fanout: receivers of each invitation, at most --groups. Default: ${DEFAULT-VALUE}.")
+    public int receiverCount = 3_000;
+
+    @Option(
+            names = "--outage-site",
+            paramLabel = "SITE",
+            description = "outage: the site that is cut off. Default: the last site.")
+    public @Nullable String outageSite;
+
+    @Option(
+            names = "--cut-after",
+            paramLabel = "SECONDS",
+            description = "outage: measured time before the cut. Default: a sixth of --duration.")
+    public @Nullable Integer cutAfterSeconds;
+
+    @Option(
+            names = "--cut-duration",
+            paramLabel = "SECONDS",
+            description = "outage: length of the cut. Default: a third of --duration.")
+    public @Nullable Integer cutDurationSeconds;
+
+    @Option(
+            names = "--external-cut",
+            description = "outage: cut nothing, and detect the cut of --outage-site from the nodes' status.")
+    public boolean isCutExternal;
+
+    @Option(
+            names = "--generator-count",
+            paramLabel = "N",
+            description = "Generator processes that share the run. Default: ${DEFAULT-VALUE}.")
+    public int generatorCount = 1;
+
+    @Option(
+            names = "--generator-index",
+            paramLabel = "N",
+            description = "Index of this generator, from 0. Default: ${DEFAULT-VALUE}.")
+    public int generatorIndex;
+
+    @Option(
+            names = "--start-time",
+            paramLabel = "INSTANT",
+            description = "When the warm-up starts, such as 2030-01-31T12:00:00Z. Default: after loading.")
+    public @Nullable Instant startTime;
+
+    /** Throws an IllegalArgumentException that names the first option that is invalid for {@code workload}. */
+    public void validateOptions(WorkloadKind workload) {
+        checkRange("--generator-count", generatorCount, 1, 10_000);
+        checkRange("--generator-index", generatorIndex, 0, generatorCount - 1);
+        checkRange("--groups", getGroupCount(workload), generatorCount, Math.min(2e9, 1e8 * generatorCount));
+        checkRange("--rate", getRatePerSecond(workload), 0.001, 1e8);
+        checkRange("--read-rate", readRatePerSecond, 0, 1e8);
+        checkRange("--duration", durationSeconds, 0, 1e6);
+        checkRange("--warmup", warmupSeconds, 0, 1e6);
+        checkRange("--timeout", timeoutSeconds, 1, 3_600);
+        checkRange("--threads", getThreadCount(workload), 1, 2_000);
+        checkRange("--load-concurrency", getLoadConcurrency(workload), 1, 100_000);
+        checkRange("--verify-unwritten", verifiedUnwrittenFraction, 0, 1);
+        checkRange("--median-messages", medianMessageCount, 1, 100_000);
+        checkRange("--receivers", receiverCount, 1, 10_000);
+        if (workload == WorkloadKind.OUTAGE && !isCutExternal) {
+            checkRange("--cut-after", getCutAfterSeconds(), 0, durationSeconds);
+            checkRange("--cut-duration", getCutDurationSeconds(), 1, durationSeconds - getCutAfterSeconds() - 1);
+        }
+        boolean hasIndependentGroups =
+                workload == WorkloadKind.MAIL || workload == WorkloadKind.OUTAGE || workload == WorkloadKind.MAIL_WRITE;
+        if (!hasIndependentGroups && (reusesGroups || generatorCount > 1)) {
+            throw new IllegalArgumentException("--reuse-groups and --generator-count do not apply to " + workload);
+        }
+        if (reusesGroups && groupPrefix == null) {
+            throw new IllegalArgumentException("--reuse-groups requires --group-prefix");
+        }
+        if (generatorCount > 1 && durationSeconds > 0 && startTime == null) {
+            throw new IllegalArgumentException("--generator-count requires --start-time");
+        }
+    }
+
+    public int getGroupCount(WorkloadKind workload) {
+        return groupCount == null || workload == WorkloadKind.CALENDAR ? workload.defaultGroupCount : groupCount;
+    }
+
+    public double getRatePerSecond(WorkloadKind workload) {
+        return ratePerSecond == null ? workload.defaultRatePerSecond : ratePerSecond;
+    }
+
+    public int getThreadCount(WorkloadKind workload) {
+        return threadCount != null
+                ? threadCount
+                : (int) Math.ceil(getRatePerSecond(workload) / generatorCount / RATE_PER_THREAD);
+    }
+
+    public int getLoadConcurrency(WorkloadKind workload) {
+        return loadConcurrency != null
+                ? loadConcurrency
+                : Math.clamp(getGroupCount(workload) / generatorCount / 100, 1_000, 16_000);
+    }
+
+    public int getCutAfterSeconds() {
+        return cutAfterSeconds == null ? durationSeconds / 6 : cutAfterSeconds;
+    }
+
+    public int getCutDurationSeconds() {
+        return cutDurationSeconds == null ? durationSeconds / 3 : cutDurationSeconds;
+    }
+
+    public Duration getTimeout() {
+        return Duration.ofSeconds(timeoutSeconds);
+    }
+
+    private static void checkRange(String optionName, double value, double min, double max) {
+        if (!(value >= min && value <= max)) {
+            throw new IllegalArgumentException("%s must be between %s and %s, but is %s"
+                    .formatted(optionName, formatNumber(min), formatNumber(max), formatNumber(value)));
+        }
+    }
+
+    private static String formatNumber(double number) {
+        return number == Math.rint(number) ? Long.toString((long) number) : Double.toString(number);
+    }
+}

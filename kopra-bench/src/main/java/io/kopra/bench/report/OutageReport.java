@@ -1,0 +1,24 @@
+package io.kopra.bench.report;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effects of one site's outage. Times are seconds from the start of the measured time, or null if the event did not
+ * occur.
+ *
+ * @param stallSeconds the highest latency, from the other sites, of a group whose home is {@code site}
+ * @param otherGroupsStallSeconds the same for the other groups, including those that {@code site} read locally
+ * @param catchUpSeconds from the heal until the site had no lagging groups
+ * @param duringCatchUp the transactions that completed in that time
+ * @param isolatedSite the transactions that clients sent to the site during the cut; no other figure includes them
+ */
+public record OutageReport(
+        String site,
+        @Nullable Double cutSecond,
+        @Nullable Double healSecond,
+        double stallSeconds,
+        double otherGroupsStallSeconds,
+        long peakLaggingGroupCount,
+        @Nullable Double catchUpSeconds,
+        LatencySummary duringCatchUp,
+        LatencySummary isolatedSite) {}

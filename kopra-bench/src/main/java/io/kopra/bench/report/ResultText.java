@@ -1,0 +1,138 @@
+package io.kopra.bench.report;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The text forms of a result and of a second's progress. */
+public final class ResultText {
+    private final StringBuilder text = new StringBuilder();
+
+    private ResultText() {}
+
+    /** Returns one line, with p50/p99 in ms for each site. */
+    public static String formatSecond(TimelineSecond second) {
+        ResultText line = new ResultText();
+        LatencySummary total = second.total();
+        line.appendText(
+                "%4d s %7d/s %6.2f%% in budget  p50/p99 ms:",
+                second.second(), total.count() - total.failedCount(), 100 * total.computeWithinBudgetFraction());
+        second.sites()
+                .forEach((site, summary) ->
+                        line.appendText("  %s %5.1f/%-5.0f", site, summary.p50Ms(), summary.p99Ms()));
+        if (total.failedCount() > 0) {
+            line.appendText("  %d failed", total.failedCount());
+        }
+        if (!second.darkSites().isEmpty()) {
+            line.appendText("  dark: %s", String.join(",", second.darkSites()));
+        }
+        if (second.laggingGroupCount() > 0) {
+            line.appendText("  %d lagging", second.laggingGroupCount());
+        }
+        return line.text.toString().stripTrailing();
+    }
+
+    public static String formatResult(BenchResult result) {
+        ResultText report = new ResultText();
+        report.appendHeadline(result);
+        report.appendTable("Class", result.classes());
+        report.appendTable("Operation", result.operations());
+        report.appendTable("Client site", result.sites());
+        report.appendText("%n");
+        report.appendWorkloadFigures(result);
+        report.appendVerification(result);
+        return report.text.toString().stripTrailing();
+    }
+
+    private void appendHeadline(BenchResult result) {
+        BenchResult.RunDescription run = result.run();
+        appendText(
+                "%s: %,d groups with prefix %s, loaded in %.1f s, measured for %d s%n",
+                run.workload(), run.groupCount(), run.groupPrefix(), run.loadSeconds(), run.durationSeconds());
+        appendText(
+                "%,.0f transactions/s, %,.0f commits/s, %.2f%% within budget, %,d failed%s%n",
+                result.transactionsPerSecond(),
+                result.commitsPerSecond(),
+                100 * result.getWithinBudgetFraction(),
+                result.getFailedCount(),
+                result.errors().isEmpty() ? "" : " " + result.errors());
+        appendText(
+                "%,.0f transactions per server core-second (servers %.2f cores, generator %.2f cores)%n",
+                result.getTransactionsPerCoreSecond(),
+                result.cpu().serverCores(),
+                result.cpu().generatorCores());
+        if (!result.cpu().incompleteNodes().isEmpty()) {
+            appendText(
+                    "CPU time is incomplete for %s%n",
+                    String.join(", ", result.cpu().incompleteNodes()));
+        }
+    }
+
+    private void appendTable(String heading, Map<String, LatencySummary> summaries) {
+        appendText(
+                "%n%-18s %11s %11s %9s %9s %9s %9s %9s%n",
+                heading, "Count", "Commits", "In budget", "p50 ms", "p99 ms", "p99.9 ms", "Max ms");
+        summaries.forEach((name, summary) -> appendText(
+                "%-18s %,11d %,11d %8.2f%% %9.1f %9.1f %9.1f %9.1f%n",
+                name,
+                summary.count(),
+                summary.commitCount(),
+                100 * summary.computeWithinBudgetFraction(),
+                summary.p50Ms(),
+                summary.p99Ms(),
+                summary.p999Ms(),
+                summary.maxMs()));
+    }
+
+    private void appendWorkloadFigures(BenchResult result) {
+        if (result.deliveredCount() != null) {
+            appendText("Delivered invitations: %,d%n", result.deliveredCount());
+        }
+        if (result.bytesPerWatch() != null) {
+            appendText("Heap per watch: %,d bytes%n", result.bytesPerWatch());
+        }
+        OutageReport outage = result.outage();
+        if (outage != null) {
+            appendText(
+                    "Site %s: cut at %s, healed at %s%n",
+                    outage.site(), formatSeconds(outage.cutSecond()), formatSeconds(outage.healSecond()));
+            appendText(
+                    "Longest stall: %.2f s for its groups, %.2f s for the others%n",
+                    outage.stallSeconds(), outage.otherGroupsStallSeconds());
+            appendText(
+                    "Catch-up: %s, at most %,d lagging groups, %.2f%% of the traffic within budget%n",
+                    formatSeconds(outage.catchUpSeconds()),
+                    outage.peakLaggingGroupCount(),
+                    100 * outage.duringCatchUp().computeWithinBudgetFraction());
+            appendText(
+                    "Transactions sent to the isolated site: %,d, of which %,d failed%n",
+                    outage.isolatedSite().count(), outage.isolatedSite().failedCount());
+        }
+    }
+
+    private void appendVerification(BenchResult result) {
+        Verification verification = result.verification();
+        appendText(
+                "%s: %,d groups, %,d reads, %,d unknown outcomes, %,d unreadable groups, %,d violations%n%s",
+                result.isVerified() ? "Verified" : "NOT VERIFIED",
+                verification.verifiedGroupCount(),
+                verification.checkedReadCount(),
+                verification.unknownOutcomeCount(),
+                verification.unreadableGroupCount(),
+                verification.violationCount(),
+                verification.problems().stream()
+                        .map(problem -> "  " + problem + "\n")
+                        .collect(Collectors.joining()));
+    }
+
+    private static String formatSeconds(@Nullable Double seconds) {
+        return seconds == null ? "(not observed)" : String.format(Locale.ROOT, "%.1f s", seconds);
+    }
+
+    @FormatMethod
+    private void appendText(String format, Object... arguments) {
+        text.append(String.format(Locale.ROOT, format, arguments));
+    }
+}

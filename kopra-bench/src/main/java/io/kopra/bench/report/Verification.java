@@ -1,0 +1,18 @@
+package io.kopra.bench.report;
+
+import java.util.List;
+
+/**
+ * The result of the checks of a run.
+ *
+ * @param unreadableGroupCount groups whose final state could not be read
+ * @param unknownOutcomeCount writes that may or may not have committed, and are checked only against bounds
+ * @param problems the first violations and read failures
+ */
+public record Verification(
+        long verifiedGroupCount,
+        long unreadableGroupCount,
+        long checkedReadCount,
+        long unknownOutcomeCount,
+        long violationCount,
+        List<String> problems) {}

@@ -1,0 +1,68 @@
+package io.kopra.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.kopra.api.KopraException;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.ConditionalWriteResult;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
+
+/** What became of a write. */
+public sealed interface CommitOutcome {
+    TransactionId transactionId();
+
+    /**
+     * Returns this outcome if it is committed. Otherwise throws {@link KopraException}: with the refusal's code, or with
+     * {@code OUTCOME_UNKNOWN}.
+     */
+    Committed requireCommitted();
+
+    /**
+     * The write took effect exactly once.
+     *
+     * @param position the write's log position; for a transaction that wrote nothing, the position that it read
+     * @param result the return value of a procedure, or an encoded {@link ConditionalWriteResult}
+     */
+    record Committed(TransactionId transactionId, long position, ByteString result) implements CommitOutcome {
+        @Override
+        public Committed requireCommitted() {
+            return this;
+        }
+
+        public ConditionalWriteResult parseConditionalWriteResult() {
+            try {
+                return ConditionalWriteResult.parseFrom(result);
+            } catch (InvalidProtocolBufferException exception) {
+                throw new IllegalStateException("The result is not that of a conditional write", exception);
+            }
+        }
+    }
+
+    /**
+     * The write had no effect and never will.
+     *
+     * @param position with {@code STALE_POSITION}, the group's latest position
+     */
+    record Refused(TransactionId transactionId, RequestError error, long position) implements CommitOutcome {
+        @Override
+        public Committed requireCommitted() {
+            throw new KopraException(error);
+        }
+    }
+
+    /**
+     * The write may have taken effect, or may still. Committing the same request with {@code transactionId} resolves it;
+     * repeating it with a new id can apply it twice.
+     *
+     * @param error why the client could not resolve it
+     */
+    record Unknown(TransactionId transactionId, RequestError error) implements CommitOutcome {
+        @Override
+        public Committed requireCommitted() {
+            throw new KopraException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "Transaction " + transactionId + " may have committed: " + error.getMessage());
+        }
+    }
+}

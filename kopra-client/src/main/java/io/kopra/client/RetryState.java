@@ -1,0 +1,151 @@
+package io.kopra.client;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import java.util.function.LongFunction;
+
+/**
+ * The retry and exactly-once rules of one request, without I/O or clocks. The caller has at most one copy outstanding,
+ * reports how each copy ended, and reads the result after {@link Step#FINISH} or when it gives up.
+ */
+public final class RetryState {
+    public enum Step {
+        FINISH,
+        /** Send the next copy at once, to another node; back off when every node was tried. */
+        TRY_NEXT_NODE,
+        /** Send the next copy after a delay. */
+        BACK_OFF
+    }
+
+    /** A replacement id is this much newer than the group's floor, which rises while the retry is in flight. */
+    private static final long ID_TIME_MARGIN_MILLIS = 5_000;
+
+    private static final Response NO_RESPONSE =
+            createErrorResponse(ErrorCode.UNAVAILABLE, "The timeout passed before a node answered");
+
+    private final LongFunction<TransactionId> idGenerator;
+    private Request request;
+    private Response response = NO_RESPONSE;
+    private int responseRank = -1;
+
+    /** A copy of the commit may have taken effect, or may still. */
+    private boolean hasUndecidedCopy;
+
+    /**
+     * @param request a commit with {@code is_resend} counts as having an undecided earlier copy
+     * @param idGenerator returns a new id with the given creation time
+     */
+    public RetryState(Request request, LongFunction<TransactionId> idGenerator) {
+        this.request = request;
+        this.idGenerator = idGenerator;
+        this.hasUndecidedCopy = request.getCommit().getIsResend();
+    }
+
+    /** Returns the next copy to send. The caller sets its request id and timeout. */
+    public Request getRequest() {
+        return request;
+    }
+
+    public Step handleResponse(Response newResponse) {
+        if (!newResponse.hasError()) {
+            return finishDecided(newResponse);
+        }
+        return switch (newResponse.getError().getCode()) {
+            case STALE_POSITION, CONDITION_FAILED, PROCEDURE_FAILED, LIMIT_EXCEEDED, INVALID_REQUEST ->
+                finishDecided(newResponse);
+            // Permissions belong to a connection, so this refusal says nothing about a copy on another one.
+            case PERMISSION_DENIED -> finish(newResponse);
+            case NO_MAJORITY -> retry(newResponse, 2, Step.TRY_NEXT_NODE);
+            case UNAVAILABLE -> retry(newResponse, 1, Step.TRY_NEXT_NODE);
+            case OVERLOADED, DISK_FULL -> retry(newResponse, 2, Step.BACK_OFF);
+            case PROCEDURE_TIMEOUT -> hasUndecidedCopy ? retry(newResponse, 2, Step.BACK_OFF) : finish(newResponse);
+            // Sites retain different amounts of log, but a pin exists on one node only.
+            case POSITION_TOO_OLD ->
+                request.hasWatch() ? retry(newResponse, 3, Step.TRY_NEXT_NODE) : finish(newResponse);
+            case TRANSACTION_ID_TOO_OLD -> hasUndecidedCopy ? finish(newResponse) : replaceTransactionId(newResponse);
+            case OUTCOME_UNKNOWN, ERROR_CODE_UNSPECIFIED, UNRECOGNIZED -> {
+                markCopyUndecided();
+                yield retry(newResponse, 1, Step.TRY_NEXT_NODE);
+            }
+        };
+    }
+
+    /** A copy was sent, and no response will arrive. */
+    public Step handleLostResponse(String cause) {
+        markCopyUndecided();
+        ErrorCode code = request.hasCommit() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE;
+        return retry(createErrorResponse(code, cause), 0, Step.TRY_NEXT_NODE);
+    }
+
+    /** A copy never left this process. */
+    public Step handleUnsentCopy(String cause) {
+        return retry(createErrorResponse(ErrorCode.UNAVAILABLE, cause), 0, Step.TRY_NEXT_NODE);
+    }
+
+    /** Returns the final response, or else the most informative failure so far. */
+    public Response getResponse() {
+        return response;
+    }
+
+    /** Returns the outcome of a commit, given that no copy is outstanding and no more will be sent. */
+    public CommitOutcome getOutcome() {
+        TransactionId transactionId = new TransactionId(request.getCommit().getTransactionId());
+        if (!response.hasError()) {
+            return new CommitOutcome.Committed(transactionId, response.getPosition(), response.getResult());
+        }
+        return hasUndecidedCopy
+                ? new CommitOutcome.Unknown(transactionId, response.getError())
+                : new CommitOutcome.Refused(transactionId, response.getError(), response.getPosition());
+    }
+
+    static Response createErrorResponse(ErrorCode code, String message) {
+        return createErrorResponse(KopraException.createError(code, message));
+    }
+
+    static Response createErrorResponse(RequestError error) {
+        return Response.newBuilder().setError(error).build();
+    }
+
+    /** Ends the request with {@code finalResponse}, which does not decide an earlier copy. */
+    Step finish(Response finalResponse) {
+        response = finalResponse;
+        return Step.FINISH;
+    }
+
+    private Step finishDecided(Response finalResponse) {
+        hasUndecidedCopy = false;
+        return finish(finalResponse);
+    }
+
+    /** A failure replaces the recorded one unless its rank is lower: NO_MAJORITY explains more than a dead socket. */
+    private Step retry(Response failure, int rank, Step step) {
+        if (rank >= responseRank) {
+            response = failure;
+            responseRank = rank;
+        }
+        return step;
+    }
+
+    private void markCopyUndecided() {
+        if (request.hasCommit() && !hasUndecidedCopy) {
+            hasUndecidedCopy = true;
+            replaceCommit(request.getCommit().toBuilder().setIsResend(true));
+        }
+    }
+
+    private Step replaceTransactionId(Response refusal) {
+        long timeMillis = refusal.getError().getMinTransactionTimeMillis() + ID_TIME_MARGIN_MILLIS;
+        replaceCommit(request.getCommit().toBuilder()
+                .setTransactionId(idGenerator.apply(timeMillis).bytes()));
+        return retry(refusal, 0, Step.BACK_OFF);
+    }
+
+    private void replaceCommit(CommitRequest.Builder commit) {
+        request = request.toBuilder().setCommit(commit).build();
+    }
+}

@@ -1,0 +1,96 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.KopraException;
+import io.kopra.api.Procedure;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ProcedureCall;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.ResolveDeadLetter;
+import io.kopra.api.proto.Writes;
+import io.kopra.core.proto.Authority;
+import io.kopra.core.proto.StoredDeadLetter;
+import java.util.Map;
+
+/**
+ * Adds the effects of a validated action to an entry. Each method returns the action's result, or throws {@link
+ * KopraException} to refuse it, after which the entry must be discarded.
+ */
+final class ActionExecutor {
+    private final ProcedureRunner procedureRunner;
+
+    ActionExecutor(Map<String, Procedure> procedures) {
+        this.procedureRunner = new ProcedureRunner(procedures);
+    }
+
+    ByteString executeCommit(CommitRequest commit, String groupId, Authority authority, EntryBuilder entry) {
+        return switch (commit.getActionCase()) {
+            case WRITES -> applyResult(new ActionResult(commit.getWrites(), ByteString.EMPTY), authority, entry);
+            case PROCEDURE_CALL -> callProcedure(commit.getProcedureCall(), groupId, authority, entry);
+            case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
+            case DELETE_GROUP -> deleteGroup(entry);
+            case RESOLVE_DEAD_LETTER -> resolveDeadLetter(commit.getResolveDeadLetter(), groupId, authority, entry);
+            // The state that the entry starts from already has the new placement.
+            case SET_PLACEMENT -> ByteString.EMPTY;
+            case ACTION_NOT_SET -> throw new IllegalArgumentException("commit has no action");
+        };
+    }
+
+    ByteString executeMessage(QueueMessage message, String groupId, Authority authority, EntryBuilder entry) {
+        return switch (message.getActionCase()) {
+            case PROCEDURE_CALL -> callProcedure(message.getProcedureCall(), groupId, authority, entry);
+            case CONDITIONAL_WRITE -> executeConditionalWrite(message.getConditionalWrite(), groupId, authority, entry);
+            case ACTION_NOT_SET -> throw new IllegalArgumentException("message has no action");
+        };
+    }
+
+    private ByteString callProcedure(ProcedureCall call, String groupId, Authority authority, EntryBuilder entry) {
+        long position = entry.getContext().position();
+        return applyResult(
+                procedureRunner.runProcedure(call, groupId, position, entry.getUserRows()), authority, entry);
+    }
+
+    private static ByteString executeConditionalWrite(
+            ConditionalWrite write, String groupId, Authority authority, EntryBuilder entry) {
+        long position = entry.getContext().position();
+        return applyResult(
+                ConditionalWrites.executeWrite(write, groupId, position, entry.getUserRows()), authority, entry);
+    }
+
+    private static ByteString deleteGroup(EntryBuilder entry) {
+        entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
+        entry.getState().setIsDeleted(true);
+        return ByteString.EMPTY;
+    }
+
+    private ByteString resolveDeadLetter(
+            ResolveDeadLetter request, String groupId, Authority callerAuthority, EntryBuilder entry) {
+        StoredDeadLetter deadLetter = Inbox.removeDeadLetter(request.getDeadLetterId(), entry);
+        if (request.getIsDiscarded()) {
+            return ByteString.EMPTY;
+        }
+        Authority authority = Authorities.intersectAuthorities(callerAuthority, deadLetter.getAuthority());
+        return executeMessage(deadLetter.getDeadLetter().getMessage(), groupId, authority, entry);
+    }
+
+    private static ByteString applyResult(ActionResult actionResult, Authority authority, EntryBuilder entry) {
+        Writes writes = actionResult.writes();
+        RowSpace userSpace = RowSpace.getUserSpace(entry.getContext().state());
+        for (Mutation mutation : writes.getMutationsList()) {
+            entry.addMutation(userSpace.encodeMutation(mutation));
+        }
+        for (QueueMessage message : writes.getMessagesList()) {
+            for (String receiverGroupId : message.getReceiverGroupIdsList()) {
+                Authorities.checkAccess(authority, receiverGroupId);
+            }
+        }
+        Outbox.enqueueMessages(writes.getMessagesList(), authority, entry);
+        if (writes.getMutationsCount() > 0 || writes.getMessagesCount() > 0) {
+            entry.getState().setIsDeleted(false);
+        }
+        return actionResult.result();
+    }
+}

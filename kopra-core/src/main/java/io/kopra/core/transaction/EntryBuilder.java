@@ -1,0 +1,57 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.GroupState;
+import org.jspecify.annotations.Nullable;
+
+/** The effects and state of the entry that one call would append. Its reads do not see its own mutations. */
+final class EntryBuilder {
+    private final EvaluationContext context;
+    private final Effects.Builder effects = Effects.newBuilder();
+    private final GroupState.Builder state;
+
+    EntryBuilder(EvaluationContext context) {
+        this.context = context;
+        this.state = context.state().toBuilder();
+    }
+
+    /** Returns the end of the log that this entry follows. */
+    EvaluationContext getContext() {
+        return context;
+    }
+
+    /** Returns the position of this entry. */
+    long getPosition() {
+        return context.position() + 1;
+    }
+
+    /** Returns the state after this entry, for modification. */
+    GroupState.Builder getState() {
+        return state;
+    }
+
+    @Nullable
+    ByteString readValue(RowSpace space, ByteString key) {
+        return context.rows().getValue(space.encodeKey(key));
+    }
+
+    RowReader getUserRows() {
+        return new RowSpaceReader(RowSpace.getUserSpace(context.state()), context.rows());
+    }
+
+    void addMutation(Mutation storedMutation) {
+        effects.addMutations(storedMutation);
+    }
+
+    boolean hasMutations() {
+        return effects.getMutationsCount() > 0;
+    }
+
+    Evaluation.Append buildAppend(Response response) {
+        return new Evaluation.Append(response, effects.build(), state.build());
+    }
+}

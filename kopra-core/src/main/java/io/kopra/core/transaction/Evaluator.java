@@ -1,0 +1,189 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
+import io.kopra.api.Procedure;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Step;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Delivery;
+import io.kopra.core.proto.MessageSequence;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a write into a log entry or an answer. It is deterministic apart from what procedures do, has no state of its
+ * own, and may run on any thread. Requests must have passed {@link io.kopra.api.RequestValidator}, and their callers
+ * must have access to the group.
+ */
+public final class Evaluator {
+    private static final RequestError RECEIVER_DELETED =
+            KopraException.createError(ErrorCode.CONDITION_FAILED, "The receiving group is deleted");
+
+    private final TransactionRecords transactionRecords;
+    private final ActionExecutor actionExecutor;
+
+    public Evaluator(NodeSettings.Timing timing, Map<String, Procedure> procedures) {
+        this.transactionRecords = new TransactionRecords(timing.deduplicationWindow());
+        this.actionExecutor = new ActionExecutor(procedures);
+    }
+
+    /**
+     * Evaluates a commit or an internal command. For {@code SetPlacement}, {@code context.state()} must already have
+     * the new placement, which takes effect only if the result is an {@link Evaluation.Append}.
+     */
+    public Evaluation evaluateCall(Call call, EvaluationContext context) {
+        return decideCall(call, context, null);
+    }
+
+    /**
+     * Refuses {@code call} with {@code error}, finally, unless an earlier copy has been executed. A refused delivery
+     * becomes a dead letter.
+     */
+    public Evaluation refuseCall(Call call, EvaluationContext context, RequestError error) {
+        return decideCall(call, context, error);
+    }
+
+    /** Returns whether {@code call} stores no user data, and so may proceed on a full disk. */
+    public static boolean isDeleteOnly(Call call) {
+        if (call.getCommandCase() != Call.CommandCase.COMMAND_NOT_SET) {
+            return !call.hasDelivery();
+        }
+        CommitRequest commit = call.getRequest().getCommit();
+        return switch (commit.getActionCase()) {
+            case WRITES ->
+                commit.getWrites().getMessagesCount() == 0
+                        && commit.getWrites().getMutationsList().stream().noneMatch(Mutation::hasPut);
+            case CONDITIONAL_WRITE ->
+                Stream.concat(
+                                commit.getConditionalWrite().getStepsList().stream(),
+                                commit.getConditionalWrite().getElseStepsList().stream())
+                        .allMatch(Evaluator::isDeleteStep);
+            case RESOLVE_DEAD_LETTER -> commit.getResolveDeadLetter().getIsDiscarded();
+            case DELETE_GROUP, SET_PLACEMENT -> true;
+            case PROCEDURE_CALL, ACTION_NOT_SET -> false;
+        };
+    }
+
+    private static boolean isDeleteStep(Step step) {
+        return step.hasMutation() && !step.getMutation().hasPut();
+    }
+
+    private Evaluation decideCall(Call call, EvaluationContext context, @Nullable RequestError refusal) {
+        return switch (call.getCommandCase()) {
+            case COMMAND_NOT_SET -> decideCommit(call, context, refusal);
+            case DELIVERY -> decideDelivery(call, context, refusal);
+            case OUTBOX_CLEANUP -> decideCleanup(call, context);
+            case PLACEMENT_REFRESH -> throw new IllegalArgumentException("The leader handles PlacementRefresh itself");
+        };
+    }
+
+    private Evaluation decideCommit(Call call, EvaluationContext context, @Nullable RequestError refusal) {
+        CommitRequest commit = call.getRequest().getCommit();
+        if (commit.hasSetPlacement() && commit.hasBasePosition()) {
+            // A recorded refusal would carry the new placement, so this one depends on no state and needs no record.
+            return createAnswer(
+                    context, KopraException.createError(ErrorCode.INVALID_REQUEST, "SetPlacement has a base_position"));
+        }
+        TransactionId id = new TransactionId(commit.getTransactionId());
+        Response firstResponse = transactionRecords.findResponse(id, commit.getIsResend(), context);
+        if (firstResponse != null) {
+            return new Evaluation.Answer(firstResponse);
+        }
+        if (commit.hasBasePosition() && commit.getBasePosition() < context.position()) {
+            // No other copy can commit either, so even a resend needs no record.
+            return createAnswer(context, refusal == null ? createStaleError(commit, context) : refusal);
+        }
+        if (refusal == null && commit.getBasePosition() > context.position()) {
+            refusal = createStaleError(commit, context);
+        }
+        EntryBuilder entry = new EntryBuilder(context);
+        Response.Builder response = Response.newBuilder();
+        if (refusal != null) {
+            response.setError(refusal);
+        } else {
+            try {
+                String groupId = call.getRequest().getGroupId();
+                ByteString result =
+                        actionExecutor.executeCommit(commit, groupId, Authorities.getAuthority(call), entry);
+                response.setResult(result);
+            } catch (KopraException exception) {
+                entry = new EntryBuilder(context);
+                response.setError(exception.getError());
+            }
+        }
+        boolean changesGroup = entry.hasMutations() || (commit.hasSetPlacement() && !response.hasError());
+        // Another copy of a resend may still arrive, and must find this outcome instead of executing.
+        if (!changesGroup && !commit.getIsResend()) {
+            return new Evaluation.Answer(
+                    response.setPosition(context.position()).build());
+        }
+        Response recordedResponse = response.setPosition(entry.getPosition()).build();
+        transactionRecords.recordResponse(id, recordedResponse, entry);
+        Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
+        return entry.buildAppend(recordedResponse);
+    }
+
+    private Evaluation decideDelivery(Call call, EvaluationContext context, @Nullable RequestError refusal) {
+        Delivery delivery = call.getDelivery();
+        EntryBuilder entry = new EntryBuilder(context);
+        MessageSequence mark = Inbox.readHighWaterMark(delivery.getSenderGroupId(), entry);
+        if (OutboxKeys.SEQUENCE_ORDER.compare(mark, delivery.getSequence()) >= 0) {
+            return new Evaluation.Answer(createResponse(context.position()));
+        }
+        if (OutboxKeys.SEQUENCE_ORDER.compare(mark, delivery.getPredecessor()) < 0) {
+            return createAnswer(
+                    context,
+                    KopraException.createError(ErrorCode.UNAVAILABLE, "The preceding message has not been applied"));
+        }
+        String groupId = call.getRequest().getGroupId();
+        RequestError error = context.state().getIsDeleted() ? RECEIVER_DELETED : refusal;
+        if (error == null) {
+            try {
+                actionExecutor.executeMessage(delivery.getMessage(), groupId, delivery.getAuthority(), entry);
+            } catch (KopraException exception) {
+                entry = new EntryBuilder(context);
+                error = exception.getError();
+            }
+        }
+        if (error != null) {
+            Inbox.addDeadLetter(delivery, groupId, error, entry);
+        }
+        Inbox.raiseHighWaterMark(delivery, entry);
+        Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
+        return entry.buildAppend(createResponse(entry.getPosition()));
+    }
+
+    private static Evaluation decideCleanup(Call call, EvaluationContext context) {
+        EntryBuilder entry = new EntryBuilder(context);
+        Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
+        return entry.hasMutations()
+                ? entry.buildAppend(createResponse(entry.getPosition()))
+                : new Evaluation.Answer(createResponse(context.position()));
+    }
+
+    private static RequestError createStaleError(CommitRequest commit, EvaluationContext context) {
+        return KopraException.createError(
+                ErrorCode.STALE_POSITION,
+                "base_position is " + commit.getBasePosition() + ", but the group is at position "
+                        + context.position());
+    }
+
+    private static Response createResponse(long position) {
+        return Response.newBuilder().setPosition(position).build();
+    }
+
+    private static Evaluation createAnswer(EvaluationContext context, RequestError error) {
+        return new Evaluation.Answer(Response.newBuilder()
+                .setPosition(context.position())
+                .setError(error)
+                .build());
+    }
+}

@@ -1,0 +1,54 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.DeadLetter;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
+import io.kopra.core.proto.Delivery;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.proto.StoredDeadLetter;
+import java.util.HexFormat;
+
+/** The receiver's replicated side of a queue: a high-water mark for each sender, and the dead letters. */
+final class Inbox {
+    private Inbox() {}
+
+    static MessageSequence readHighWaterMark(String senderGroupId, EntryBuilder entry) {
+        ByteString mark = entry.readValue(RowSpace.HIGH_WATER_MARKS, ByteString.copyFromUtf8(senderGroupId));
+        return mark == null ? OutboxKeys.NO_SEQUENCE : OutboxKeys.decodeSequence(mark);
+    }
+
+    static void raiseHighWaterMark(Delivery delivery, EntryBuilder entry) {
+        entry.addMutation(RowSpace.HIGH_WATER_MARKS.createPut(
+                delivery.getSenderGroupIdBytes(), OutboxKeys.encodeSequence(delivery.getSequence())));
+    }
+
+    /** The id of the dead letter is the position of {@code entry}, so a listing is in order of arrival. */
+    static void addDeadLetter(Delivery delivery, String groupId, RequestError error, EntryBuilder entry) {
+        StoredDeadLetter deadLetter = StoredDeadLetter.newBuilder()
+                .setDeadLetter(DeadLetter.newBuilder()
+                        .setSenderGroupId(delivery.getSenderGroupId())
+                        .setMessage(delivery.getMessage().toBuilder().addReceiverGroupIds(groupId))
+                        .setError(error))
+                .setAuthority(delivery.getAuthority())
+                .build();
+        entry.addMutation(RowSpace.DEAD_LETTERS.createPut(
+                Counters.encodeCounter(entry.getPosition()), deadLetter.toByteString()));
+        entry.getState().setDeadLetterCount(entry.getState().getDeadLetterCount() + 1);
+    }
+
+    /** Throws {@code INVALID_REQUEST} if the group has no such dead letter. */
+    static StoredDeadLetter removeDeadLetter(ByteString deadLetterId, EntryBuilder entry) {
+        ByteString value = entry.readValue(RowSpace.DEAD_LETTERS, deadLetterId);
+        if (value == null) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The group has no dead letter with id " + HexFormat.of().formatHex(deadLetterId.toByteArray()));
+        }
+        entry.addMutation(RowSpace.DEAD_LETTERS.createDelete(deadLetterId));
+        entry.getState().setDeadLetterCount(entry.getState().getDeadLetterCount() - 1);
+        return StoredMessages.parseMessage(StoredDeadLetter.parser(), value);
+    }
+}

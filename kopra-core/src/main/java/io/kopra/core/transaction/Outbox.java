@@ -1,0 +1,90 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.core.InvariantViolationError;
+import io.kopra.core.proto.Authority;
+import io.kopra.core.proto.DeliveryReceipt;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.proto.OutboxMessage;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The sender's replicated side of a queue. A message has one row with its payload, and one empty row for each receiver
+ * that is not known to have it. The payload is deleted with the last of those.
+ */
+final class Outbox {
+    private Outbox() {}
+
+    /** Called at most once for an entry, because the indexes of {@code messages} become their sequences. */
+    static void enqueueMessages(List<QueueMessage> messages, Authority authority, EntryBuilder entry) {
+        GroupState.Builder state = entry.getState();
+        for (int index = 0; index < messages.size(); index++) {
+            QueueMessage message = messages.get(index);
+            MessageSequence sequence = MessageSequence.newBuilder()
+                    .setPosition(entry.getPosition())
+                    .setIndex(index)
+                    .build();
+            ByteString messageKey = OutboxKeys.encodeSequence(sequence);
+            OutboxMessage outboxMessage = OutboxMessage.newBuilder()
+                    .setMessage(message)
+                    .setAuthority(authority)
+                    .setEnqueuedMillis(entry.getContext().wallMillis())
+                    .build();
+            entry.addMutation(RowSpace.OUTBOX_MESSAGES.createPut(messageKey, outboxMessage.toByteString()));
+            for (String receiverGroupId : message.getReceiverGroupIdsList()) {
+                entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createPut(
+                        OutboxKeys.encodeDeliveryKey(receiverGroupId, sequence), ByteString.EMPTY));
+            }
+            int receiverCount = message.getReceiverGroupIdsCount();
+            if (receiverCount > 1) {
+                entry.addMutation(
+                        RowSpace.OUTBOX_REFERENCE_COUNTS.createPut(messageKey, Counters.encodeCounter(receiverCount)));
+            }
+            state.setOutboxMessageCount(state.getOutboxMessageCount() + receiverCount);
+        }
+    }
+
+    /** Removes delivered messages. A receipt whose row is already removed has no effect. */
+    static void applyReceipts(List<DeliveryReceipt> receipts, EntryBuilder entry) {
+        if (receipts.isEmpty()) {
+            return;
+        }
+        Map<MessageSequence, Integer> removedCounts = new LinkedHashMap<>();
+        for (DeliveryReceipt receipt : new LinkedHashSet<>(receipts)) {
+            ByteString deliveryKey = OutboxKeys.encodeDeliveryKey(receipt.getReceiverGroupId(), receipt.getSequence());
+            if (entry.readValue(RowSpace.OUTBOX_DELIVERIES, deliveryKey) != null) {
+                entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createDelete(deliveryKey));
+                removedCounts.merge(receipt.getSequence(), 1, Integer::sum);
+            }
+        }
+        removedCounts.forEach((sequence, removedCount) -> releaseMessage(sequence, removedCount, entry));
+    }
+
+    private static void releaseMessage(MessageSequence sequence, int removedCount, EntryBuilder entry) {
+        ByteString messageKey = OutboxKeys.encodeSequence(sequence);
+        ByteString storedCount = entry.readValue(RowSpace.OUTBOX_REFERENCE_COUNTS, messageKey);
+        long referenceCount = (storedCount == null ? 1 : Counters.decodeCounter(storedCount)) - removedCount;
+        long outboxMessageCount = entry.getState().getOutboxMessageCount() - removedCount;
+        if (referenceCount < 0 || outboxMessageCount < 0) {
+            throw new InvariantViolationError(
+                    "Negative outbox count: messagePosition=%d, referenceCount=%d, outboxMessageCount=%d"
+                            .formatted(sequence.getPosition(), referenceCount, outboxMessageCount));
+        }
+        entry.getState().setOutboxMessageCount(outboxMessageCount);
+        if (referenceCount > 0) {
+            entry.addMutation(
+                    RowSpace.OUTBOX_REFERENCE_COUNTS.createPut(messageKey, Counters.encodeCounter(referenceCount)));
+            return;
+        }
+        entry.addMutation(RowSpace.OUTBOX_MESSAGES.createDelete(messageKey));
+        if (storedCount != null) {
+            entry.addMutation(RowSpace.OUTBOX_REFERENCE_COUNTS.createDelete(messageKey));
+        }
+    }
+}

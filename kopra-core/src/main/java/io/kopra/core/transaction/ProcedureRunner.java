@@ -1,0 +1,108 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.Procedure;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ProcedureCall;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.InvariantViolationError;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs users' procedures, and tells their failures, which refuse one call, from the store's, which stop the node. */
+final class ProcedureRunner {
+    /** A failure's description is stored in transaction records and dead letters. */
+    private static final int MAX_DESCRIPTION_CHARS = 1_000;
+
+    private final Map<String, Procedure> procedures;
+
+    ProcedureRunner(Map<String, Procedure> procedures) {
+        this.procedures = Map.copyOf(procedures);
+    }
+
+    /** Throws {@link KopraException} to refuse the call. */
+    ActionResult runProcedure(ProcedureCall call, String groupId, long position, RowReader userRows) {
+        Procedure procedure = procedures.get(call.getName());
+        if (procedure == null) {
+            throw new KopraException(
+                    ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' is not installed on the leader");
+        }
+        FailureRecordingReader rows = new FailureRecordingReader(userRows);
+        BufferedTransaction transaction = new BufferedTransaction(groupId, position, rows);
+        ByteString result;
+        try {
+            result = procedure.execute(transaction, call.getArgument());
+        } catch (InvariantViolationError violation) {
+            throw violation;
+        } catch (Throwable failure) {
+            rows.checkNoFailure();
+            throw createRefusal(call.getName(), failure);
+        }
+        rows.checkNoFailure();
+        if (result == null) {
+            throw new KopraException(ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' returned null");
+        }
+        Limits.checkLimit("Procedure result size in bytes", result.size(), Limits.MAX_RESULT_BYTES);
+        return new ActionResult(transaction.getWrites(), result);
+    }
+
+    /** A procedure must not choose a code that tells its caller to retry, so only {@code LIMIT_EXCEEDED} is kept. */
+    private static KopraException createRefusal(String procedureName, Throwable failure) {
+        String description;
+        ErrorCode code = ErrorCode.PROCEDURE_FAILED;
+        try {
+            description = failure.toString();
+            description = description.substring(0, Math.min(description.length(), MAX_DESCRIPTION_CHARS));
+            if (failure instanceof KopraException refusal && refusal.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+                code = ErrorCode.LIMIT_EXCEEDED;
+            }
+        } catch (Throwable overriddenMethodFailure) {
+            description = failure.getClass().getName();
+        }
+        return new KopraException(code, "Procedure '" + procedureName + "' threw " + description);
+    }
+
+    /** Remembers a failure of the store, which the procedure may catch. */
+    private static final class FailureRecordingReader implements RowReader {
+        private final RowReader rows;
+        private @Nullable Throwable storeFailure;
+
+        FailureRecordingReader(RowReader rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public @Nullable ByteString getValue(ByteString key) {
+            return this.<@Nullable ByteString>recordFailure(() -> rows.getValue(key));
+        }
+
+        @Override
+        public QueryResult scanRows(Scan scan) {
+            return recordFailure(() -> rows.scanRows(scan));
+        }
+
+        void checkNoFailure() {
+            if (storeFailure != null) {
+                throw new InvariantViolationError("A store read failed inside a procedure", storeFailure);
+            }
+        }
+
+        private <T extends @Nullable Object> T recordFailure(Supplier<T> read) {
+            try {
+                return read.get();
+            } catch (StackOverflowError | OutOfMemoryError exhaustion) {
+                // A runaway procedure exhausts its stack or the heap at any call, this one included.
+                throw exhaustion;
+            } catch (RuntimeException | Error failure) {
+                storeFailure = failure;
+                throw failure;
+            }
+        }
+    }
+}

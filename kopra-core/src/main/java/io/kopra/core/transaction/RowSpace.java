@@ -1,0 +1,127 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Row;
+import io.kopra.core.proto.GroupState;
+
+/**
+ * A part of a group's rows, named by the first byte of their stored keys. That byte is never 0xFF, so the range from
+ * the empty key to 0xFF is the whole group. Every method takes keys without that byte, unless it says otherwise.
+ */
+public enum RowSpace {
+    /** User rows, or the staged rows of a restore; see {@link #getUserSpace}. */
+    USER(1),
+    /** The space that a restore exchanges with {@link #USER}. */
+    USER_ALTERNATE(2),
+    /** From a transaction id to the {@code Response} of its first execution. */
+    TRANSACTION_IDS(3),
+    /** From a message sequence to an {@code OutboxMessage}. */
+    OUTBOX_MESSAGES(4),
+    /** One row for each (receiver, message sequence) that is not known to be delivered. */
+    OUTBOX_DELIVERIES(5),
+    /** From the sequence of a message with several receivers to the number of its undelivered receivers. */
+    OUTBOX_REFERENCE_COUNTS(6),
+    /** From a sender's group id to the sequence of its last message that this group has committed. */
+    HIGH_WATER_MARKS(7),
+    /** From the position that refused a message to a {@code StoredDeadLetter}. */
+    DEAD_LETTERS(8),
+    /** One row that describes the restore in progress. */
+    RESTORE(9);
+
+    private final byte prefixByte;
+
+    RowSpace(int prefixByte) {
+        this.prefixByte = (byte) prefixByte;
+    }
+
+    /** Returns the space that holds the user rows of a group in {@code state}. */
+    public static RowSpace getUserSpace(GroupState state) {
+        return state.getUsesAlternateRows() ? USER_ALTERNATE : USER;
+    }
+
+    /** Returns the space in which a restore stages its rows. */
+    public static RowSpace getStagingSpace(GroupState state) {
+        return state.getUsesAlternateRows() ? USER : USER_ALTERNATE;
+    }
+
+    /** Returns {@code storedKey} without the byte that names its space. */
+    public static ByteString decodeKey(ByteString storedKey) {
+        return storedKey.substring(1);
+    }
+
+    /** Returns the stored form of {@code key}. */
+    public ByteString encodeKey(ByteString key) {
+        byte[] storedKey = new byte[1 + key.size()];
+        storedKey[0] = prefixByte;
+        key.copyTo(storedKey, 1);
+        return UnsafeByteOperations.unsafeWrap(storedKey);
+    }
+
+    /** Returns the stored form of {@code range}, which always has an end. */
+    public KeyRange encodeRange(KeyRange range) {
+        return KeyRange.newBuilder()
+                .setStart(encodeKey(range.getStart()))
+                .setEnd(
+                        range.getEnd().isEmpty()
+                                ? ByteString.copyFrom(new byte[] {(byte) (prefixByte + 1)})
+                                : encodeKey(range.getEnd()))
+                .build();
+    }
+
+    /** Returns the stored form of {@code mutation}. */
+    public Mutation encodeMutation(Mutation mutation) {
+        return switch (mutation.getKindCase()) {
+            case PUT -> createPut(mutation.getPut().getKey(), mutation.getPut().getValue());
+            case DELETE -> createDelete(mutation.getDelete());
+            case DELETE_RANGE -> createRangeDelete(mutation.getDeleteRange());
+            case KIND_NOT_SET -> throw new IllegalArgumentException("mutation has no kind");
+        };
+    }
+
+    /** Returns whether {@code storedMutation} changes this space. */
+    public boolean containsMutation(Mutation storedMutation) {
+        ByteString storedKey = switch (storedMutation.getKindCase()) {
+            case PUT -> storedMutation.getPut().getKey();
+            case DELETE -> storedMutation.getDelete();
+            case DELETE_RANGE -> storedMutation.getDeleteRange().getStart();
+            case KIND_NOT_SET -> ByteString.EMPTY;
+        };
+        return !storedKey.isEmpty() && storedKey.byteAt(0) == prefixByte;
+    }
+
+    /** The inverse of {@link #encodeMutation}. */
+    public Mutation decodeMutation(Mutation storedMutation) {
+        Mutation.Builder mutation = Mutation.newBuilder();
+        switch (storedMutation.getKindCase()) {
+            case PUT -> mutation.setPut(decodeRow(storedMutation.getPut()));
+            case DELETE -> mutation.setDelete(decodeKey(storedMutation.getDelete()));
+            // The end of the space is one byte long, so it becomes the empty end.
+            case DELETE_RANGE ->
+                mutation.setDeleteRange(KeyRange.newBuilder()
+                        .setStart(decodeKey(storedMutation.getDeleteRange().getStart()))
+                        .setEnd(decodeKey(storedMutation.getDeleteRange().getEnd())));
+            case KIND_NOT_SET -> throw new IllegalArgumentException("storedMutation has no kind");
+        }
+        return mutation.build();
+    }
+
+    static Row decodeRow(Row storedRow) {
+        return Mutations.createRow(decodeKey(storedRow.getKey()), storedRow.getValue());
+    }
+
+    public Mutation createPut(ByteString key, ByteString value) {
+        return Mutations.createPut(encodeKey(key), value);
+    }
+
+    public Mutation createDelete(ByteString key) {
+        return Mutations.createDelete(encodeKey(key));
+    }
+
+    public Mutation createRangeDelete(KeyRange range) {
+        return Mutations.createDeleteRange(encodeRange(range));
+    }
+}

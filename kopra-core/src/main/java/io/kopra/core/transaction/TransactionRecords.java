@@ -1,0 +1,114 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.GroupState;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The record of each transaction id that a group has executed (journal/transaction-ids.md).
+ *
+ * <p>Safety uses no clock: an id at or above the group's floor has its row if it was executed, and an id below the
+ * floor never executes. Clocks decide only when the floor rises. It rises to a value that was computed at its previous
+ * rise from the lower of the leader's and the client's clock, so no single step of either or both expires an id early.
+ */
+final class TransactionRecords {
+    /** The floor rises only after this many ids, so that a rarely written group seldom pays for a range delete. */
+    static final int MIN_IDS_PER_FLOOR_RISE = 32;
+
+    private static final int FLOOR_RISES_PER_WINDOW = 4;
+
+    private final long windowMillis;
+
+    TransactionRecords(Duration deduplicationWindow) {
+        this.windowMillis = deduplicationWindow.toMillis();
+    }
+
+    /** Returns the first response of {@code id} or a refusal of its age, or null if {@code id} may execute. */
+    @Nullable
+    Response findResponse(TransactionId id, boolean isResend, EvaluationContext context) {
+        if (id.isNamed()) {
+            return readResponse(id, context);
+        }
+        GroupState state = context.state();
+        long creationMillis = id.getCreationTimeMillis();
+        if (creationMillis < state.getTransactionFloorMillis()) {
+            return createTooOldResponse(creationMillis, context);
+        }
+        Response firstResponse =
+                creationMillis > state.getHighestTransactionMillis() ? null : readResponse(id, context);
+        // The next rise would delete the row of such an id at once. A first copy can still be given a new id.
+        boolean expiresEarly =
+                creationMillis < Math.min(state.getNextTransactionFloorMillis(), context.wallMillis() - windowMillis);
+        return firstResponse == null && expiresEarly && !isResend
+                ? createTooOldResponse(creationMillis, context)
+                : firstResponse;
+    }
+
+    /** Adds the row of {@code id} to {@code entry}, and occasionally a delete of expired rows. */
+    void recordResponse(TransactionId id, Response response, EntryBuilder entry) {
+        if (!id.isNamed()) {
+            GroupState.Builder state = entry.getState();
+            long creationMillis = id.getCreationTimeMillis();
+            state.setHighestTransactionMillis(Math.max(state.getHighestTransactionMillis(), creationMillis));
+            raiseFloor(creationMillis, entry);
+        }
+        entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(id.bytes(), response.toByteString()));
+    }
+
+    private void raiseFloor(long creationMillis, EntryBuilder entry) {
+        GroupState.Builder state = entry.getState();
+        if (state.getRecentTransactionCount() < MIN_IDS_PER_FLOOR_RISE) {
+            state.setRecentTransactionCount(state.getRecentTransactionCount() + 1);
+            return;
+        }
+        long wallMillis = entry.getContext().wallMillis();
+        long expiryMillis = Math.max(0, Math.min(wallMillis, creationMillis) - windowMillis);
+        long nextFloorMillis = state.getNextTransactionFloorMillis();
+        if (nextFloorMillis > wallMillis - windowMillis) {
+            // The clock that computed the next floor was ahead of this one.
+            state.setNextTransactionFloorMillis(expiryMillis);
+        } else if (expiryMillis - nextFloorMillis >= windowMillis / FLOOR_RISES_PER_WINDOW) {
+            if (nextFloorMillis > state.getTransactionFloorMillis()) {
+                entry.addMutation(RowSpace.TRANSACTION_IDS.createRangeDelete(KeyRanges.createRange(
+                        encodeTime(state.getTransactionFloorMillis()), encodeTime(nextFloorMillis))));
+                state.setTransactionFloorMillis(nextFloorMillis);
+            }
+            state.setNextTransactionFloorMillis(expiryMillis).setRecentTransactionCount(0);
+        }
+    }
+
+    private static @Nullable Response readResponse(TransactionId id, EvaluationContext context) {
+        ByteString value = context.rows().getValue(RowSpace.TRANSACTION_IDS.encodeKey(id.bytes()));
+        return value == null ? null : StoredMessages.parseMessage(Response.parser(), value);
+    }
+
+    /** The suggested time is recent, because an id at the floor itself would expire at the next rise. */
+    private static Response createTooOldResponse(long creationMillis, EvaluationContext context) {
+        GroupState state = context.state();
+        long suggestedMillis = Math.max(
+                state.getTransactionFloorMillis(), Math.min(context.wallMillis(), state.getHighestTransactionMillis()));
+        return Response.newBuilder()
+                .setPosition(context.position())
+                .setError(RequestError.newBuilder()
+                        .setCode(ErrorCode.TRANSACTION_ID_TOO_OLD)
+                        .setMessage("The transaction id's creation time, %d ms, is before the deduplication window"
+                                .formatted(creationMillis))
+                        .setMinTransactionTimeMillis(suggestedMillis))
+                .build();
+    }
+
+    /** Returns a key at or below every id of that creation time, and above every older id. */
+    private static ByteString encodeTime(long creationMillis) {
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(Long.BYTES)
+                .putLong(creationMillis << Short.SIZE)
+                .array());
+    }
+}

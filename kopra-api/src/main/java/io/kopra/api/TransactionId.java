@@ -69,7 +69,8 @@ public record TransactionId(ByteString bytes) {
         return TEXT_PREFIX + HexFormat.of().formatHex(bytes.toByteArray());
     }
 
-    static void checkSize(ByteString bytes) {
+    /** Throws {@code INVALID_REQUEST} unless {@code bytes} has the size of an id. */
+    public static void checkSize(ByteString bytes) {
         if (bytes.size() != SIZE_BYTES) {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST, "transaction_id has " + bytes.size() + " bytes; expected " + SIZE_BYTES);

@@ -1,0 +1,161 @@
+package io.kopra.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GetShardMapRequest;
+import io.kopra.api.proto.GetStatusRequest;
+import io.kopra.api.proto.InitializeResponse;
+import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.ShardMap;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls single nodes by address. Each call is one attempt, whose future fails with {@link KopraException}. Thread-safe;
+ * futures complete on the client's event loop, so callbacks must not block.
+ */
+public final class AdminClient implements AutoCloseable {
+    /** The answer of one node: exactly one of {@code value} and {@code failure} is null. */
+    public record NodeResult<T>(
+            Member member, @Nullable T value, @Nullable String failure) {}
+
+    private final ClientConfig config;
+    private final ChannelFactory channelFactory;
+    private final Map<String, ManagedChannel> channelsByAddress = new HashMap<>();
+
+    public AdminClient(ClientConfig config) {
+        this.config = config;
+        this.channelFactory = new ChannelFactory(config, "kopra-admin");
+    }
+
+    /** Asks all seeds at once, and returns the first answer. A node that is cut off may have an old version. */
+    public CompletableFuture<ShardMap> fetchShardMap(Duration timeout) {
+        CompletableFuture<ShardMap> firstAnswer = new CompletableFuture<>();
+        CompletableFuture<?>[] calls = config.seeds().values().stream()
+                .flatMap(List::stream)
+                .map(address -> fetchShardMap(address, timeout).thenAccept(firstAnswer::complete))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(calls).exceptionally(failure -> {
+            firstAnswer.completeExceptionally(unwrapFailure(failure));
+            return null;
+        });
+        return firstAnswer;
+    }
+
+    public CompletableFuture<ShardMap> fetchShardMap(String address, Duration timeout) {
+        return callMethod(address, KopraGrpc.getGetShardMapMethod(), GetShardMapRequest.getDefaultInstance(), timeout);
+    }
+
+    public CompletableFuture<InitializeResponse> initializeNode(String address, ShardMap shardMap, Duration timeout) {
+        return callMethod(address, AdminGrpc.getInitializeMethod(), shardMap, timeout);
+    }
+
+    public CompletableFuture<NodeStatus> getStatus(String address, Duration timeout) {
+        return callMethod(address, AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance(), timeout);
+    }
+
+    public CompletableFuture<ReplicaStatus> describeReplica(
+            String address, DescribeReplicaRequest request, Duration timeout) {
+        return callMethod(address, AdminGrpc.getDescribeReplicaMethod(), request, timeout);
+    }
+
+    public CompletableFuture<ListGroupsResponse> listGroups(
+            String address, ListGroupsRequest request, Duration timeout) {
+        return callMethod(address, AdminGrpc.getListGroupsMethod(), request, timeout);
+    }
+
+    /** Asks every member of {@code shardMap} in parallel, and waits for all answers or failures. */
+    public List<NodeResult<NodeStatus>> getStatuses(ShardMap shardMap, Duration timeout) {
+        return callMembers(shardMap.getMembersList(), address -> getStatus(address, timeout));
+    }
+
+    /** Starts {@code call} with the address of each member, and waits for all results, which keep the members' order. */
+    public <T> List<NodeResult<T>> callMembers(List<Member> members, Function<String, CompletableFuture<T>> call) {
+        List<CompletableFuture<NodeResult<T>>> results = members.stream()
+                .map(member -> call.apply(member.getAddress())
+                        .handle((value, failure) -> new NodeResult<T>(
+                                member,
+                                value,
+                                failure == null
+                                        ? null
+                                        : String.valueOf(unwrapFailure(failure).getMessage()))))
+                .toList();
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Calls any unary method. */
+    public <Q, R> CompletableFuture<R> callMethod(
+            String address, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        ClientCalls.asyncUnaryCall(getChannel(address).newCall(method, options), request, new StreamObserver<R>() {
+            @Override
+            public void onNext(R response) {
+                result.complete(response);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                result.completeExceptionally(convertStatus(address, Status.fromThrowable(failure)));
+            }
+
+            @Override
+            public void onCompleted() {}
+        });
+        return result;
+    }
+
+    @Override
+    public synchronized void close() {
+        channelsByAddress.values().forEach(ManagedChannel::shutdownNow);
+        channelFactory.stopEventLoop();
+    }
+
+    /** Replaces a failed channel, which would otherwise refuse calls during gRPC's reconnect backoff. */
+    private synchronized ManagedChannel getChannel(String address) {
+        ManagedChannel channel = channelsByAddress.get(address);
+        if (channel != null && channel.getState(false) != ConnectivityState.TRANSIENT_FAILURE) {
+            return channel;
+        }
+        if (channel != null) {
+            channel.shutdown();
+        }
+        channel = channelFactory.createChannel(address);
+        channelsByAddress.put(address, channel);
+        return channel;
+    }
+
+    private static KopraException convertStatus(String address, Status status) {
+        ErrorCode code = switch (status.getCode()) {
+            case PERMISSION_DENIED, UNAUTHENTICATED -> ErrorCode.PERMISSION_DENIED;
+            case INVALID_ARGUMENT, FAILED_PRECONDITION, ALREADY_EXISTS -> ErrorCode.INVALID_REQUEST;
+            default -> ErrorCode.UNAVAILABLE;
+        };
+        return new KopraException(code, "Node " + address + ": " + BatchStream.describeStatus(status));
+    }
+
+    private static Throwable unwrapFailure(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+}

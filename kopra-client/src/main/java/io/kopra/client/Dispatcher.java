@@ -1,0 +1,220 @@
+package io.kopra.client;
+
+import io.grpc.Channel;
+import io.grpc.stub.StreamObserver;
+import io.kopra.api.KopraException;
+import io.kopra.api.RequestValidator;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GetShardMapRequest;
+import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
+import io.netty.channel.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends each request to node after node until its {@link RetryState} finishes or its deadline passes. */
+final class Dispatcher implements NodeEndpoint.Listener {
+    private static final long SHARD_MAP_TIMEOUT_SECONDS = 5;
+    private static final long SHARD_MAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final String CLOSED_MESSAGE = "The client is closed";
+
+    private final ClientOptions options;
+    private final ChannelFactory channels;
+    private final EventLoop eventLoop;
+    private final PositionMemory positions = new PositionMemory();
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final AtomicLong inFlightBytes = new AtomicLong();
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+
+    // Used only on the event loop.
+    private final Router router;
+    private final Set<Operation> delayedOperations = new HashSet<>();
+    private long nextShardMapFetchNanos = System.nanoTime();
+
+    Dispatcher(ClientConfig config, ClientOptions options) {
+        this.options = options;
+        ChannelFactory channelFactory = new ChannelFactory(config, "kopra-client-" + config.site());
+        channels = channelFactory;
+        eventLoop = channelFactory.getEventLoop();
+        router = new Router(config, address -> new NodeEndpoint(address, channelFactory, options, this));
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    boolean isClosed() {
+        return isClosed.get();
+    }
+
+    void checkBlockingAllowed() {
+        if (eventLoop.inEventLoop()) {
+            throw new IllegalStateException("A blocking call in a callback of the same client would deadlock");
+        }
+    }
+
+    /** Any thread may call this. The future never fails; it completes on the event loop, or is already complete. */
+    CompletableFuture<RetryState> submitRequest(Request request, Deadline deadline) {
+        Operation operation = new Operation(positions.applyKnownPosition(request), deadline);
+        try {
+            RequestValidator.validateRequest(request);
+        } catch (KopraException exception) {
+            operation.retryState.handleResponse(RetryState.createErrorResponse(exception.getError()));
+            return CompletableFuture.completedFuture(operation.retryState);
+        }
+        if (isClosed()) {
+            return rejectOperation(operation, ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
+        }
+        if (!changeInFlightTotals(operation, 1)) {
+            changeInFlightTotals(operation, -1);
+            return rejectOperation(
+                    operation,
+                    ErrorCode.OVERLOADED,
+                    "The client is at its in-flight limit of %d requests or %d bytes"
+                            .formatted(options.maxInFlightRequests(), options.maxInFlightBytes()));
+        }
+        eventLoop.execute(() -> routeOperation(operation));
+        return operation.completion;
+    }
+
+    /** Ends every unfinished request. A commit that was already sent ends as unknown. */
+    void close() {
+        if (isClosed.compareAndSet(false, true)) {
+            eventLoop.execute(() -> {
+                router.getEndpoints().forEach(endpoint -> endpoint.close("the client is closed"));
+                List.copyOf(delayedOperations).forEach(this::resumeOperation);
+                channels.stopEventLoop();
+            });
+        }
+    }
+
+    @Override
+    public void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step) {
+        if (step == RetryState.Step.FINISH || operation.deadline.isExpired(System.nanoTime()) || isClosed()) {
+            finishOperation(operation);
+        } else if (step == RetryState.Step.BACK_OFF) {
+            delayOperation(operation);
+        } else {
+            operation.failedEndpoints.add(endpoint);
+            routeOperation(operation);
+        }
+    }
+
+    @Override
+    public void handleShardMapVersion(Channel channel, long version) {
+        if (version <= router.getShardMapVersion() || System.nanoTime() - nextShardMapFetchNanos < 0) {
+            return;
+        }
+        nextShardMapFetchNanos = System.nanoTime() + SHARD_MAP_INTERVAL_NANOS;
+        KopraGrpc.newStub(channel)
+                .withExecutor(eventLoop)
+                .withDeadlineAfter(SHARD_MAP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .getShardMap(GetShardMapRequest.getDefaultInstance(), new StreamObserver<>() {
+                    @Override
+                    public void onNext(ShardMap shardMap) {
+                        router.adoptShardMap(shardMap);
+                    }
+
+                    @Override
+                    public void onError(Throwable failure) {
+                        // The old routes still work by forwarding, and the next response repeats the version.
+                    }
+
+                    @Override
+                    public void onCompleted() {}
+                });
+    }
+
+    private static CompletableFuture<RetryState> rejectOperation(Operation operation, ErrorCode code, String message) {
+        operation.retryState.finish(RetryState.createErrorResponse(code, message));
+        return CompletableFuture.completedFuture(operation.retryState);
+    }
+
+    /** Returns whether the totals are within their limits afterwards. Watches are idle, and do not count. */
+    private boolean changeInFlightTotals(Operation operation, int sign) {
+        if (operation.getRequest().hasWatch()) {
+            return true;
+        }
+        int requestCount = inFlightCount.addAndGet(sign);
+        long byteCount = inFlightBytes.addAndGet((long) sign * operation.byteCount);
+        return requestCount <= options.maxInFlightRequests() && byteCount <= options.maxInFlightBytes();
+    }
+
+    private void routeOperation(Operation operation) {
+        if (isClosed()) {
+            operation.retryState.handleUnsentCopy(CLOSED_MESSAGE);
+            finishOperation(operation);
+            return;
+        }
+        Router.Route route = router.findRoute(operation.getRequest().getGroupId());
+        if (!route.localEndpoints().isEmpty()
+                && sendIfUsable(route.localEndpoints().get(0), operation)) {
+            return;
+        }
+        // Connecting to all at once measures their distance, finds the dead ones in parallel, and notices a recovery.
+        List<NodeEndpoint> endpoints = route.sortByPreference();
+        endpoints.forEach(NodeEndpoint::connectIfDue);
+        for (NodeEndpoint endpoint : endpoints) {
+            if (sendIfUsable(endpoint, operation)) {
+                return;
+            }
+        }
+        String suspicionCause = endpoints.isEmpty() ? null : endpoints.get(0).getSuspicionCause();
+        if (suspicionCause != null) {
+            operation.retryState.handleUnsentCopy(suspicionCause);
+        }
+        if (operation.getRequest().hasWatch()) {
+            // A watcher must learn at once that no site can serve it.
+            finishOperation(operation);
+        } else {
+            delayOperation(operation);
+        }
+    }
+
+    private static boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {
+        boolean isUsable = endpoint.getSuspicionCause() == null && !operation.failedEndpoints.contains(endpoint);
+        if (isUsable) {
+            endpoint.sendOperation(operation);
+        }
+        return isUsable;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+    private void delayOperation(Operation operation) {
+        operation.failedEndpoints.clear();
+        long delayNanos = Math.min(
+                Backoff.computeDelayNanos(operation.backoffCount++, ThreadLocalRandom.current()),
+                operation.deadline.getRemainingNanos(System.nanoTime()));
+        delayedOperations.add(operation);
+        eventLoop.schedule(() -> resumeOperation(operation), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void resumeOperation(Operation operation) {
+        if (!delayedOperations.remove(operation)) {
+            return;
+        }
+        if (operation.deadline.isExpired(System.nanoTime())) {
+            finishOperation(operation);
+        } else {
+            routeOperation(operation);
+        }
+    }
+
+    private void finishOperation(Operation operation) {
+        changeInFlightTotals(operation, -1);
+        Response response = operation.retryState.getResponse();
+        if (!response.hasError()) {
+            positions.recordPosition(operation.getRequest().getGroupId(), response.getPosition());
+        }
+        operation.completion.complete(operation.retryState);
+    }
+}

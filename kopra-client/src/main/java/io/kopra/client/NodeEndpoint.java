@@ -1,0 +1,205 @@
+package io.kopra.client;
+
+import io.grpc.Channel;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to one node, and its failure detector. A node is suspected when its connection fails, or when it
+ * sends nothing, not even the answer to a probe. It is trusted again when it answers on a new connection. Silence is
+ * counted in ticks of the event loop, so a pause of this process suspects nobody. Used only on the event loop.
+ */
+final class NodeEndpoint implements BatchStream.Listener {
+    interface Listener {
+        void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step);
+
+        /** {@code channel} leads to a node that has a shard map with this version. */
+        void handleShardMapVersion(Channel channel, long version);
+    }
+
+    private static final long TICK_MILLIS = 100;
+    private static final int PROBE_TICKS = 3;
+    private static final int SILENCE_TICKS = 10;
+    private static final int SLOW_CONNECT_TICKS = 15;
+    private static final int CONNECT_TIMEOUT_TICKS = 50;
+    private static final int BULK_IDLE_TICKS = 100;
+    private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Larger requests use their own connection, where they delay neither small requests nor probes. */
+    private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
+
+    private final String address;
+    private final ChannelFactory channels;
+    private final ClientOptions options;
+    private final Listener listener;
+    private @Nullable BatchStream mainStream;
+    private @Nullable BatchStream bulkStream;
+    private @Nullable String suspicionCause;
+    private long reconnectNanos = System.nanoTime();
+    private boolean isTickScheduled;
+    private int silentTickCount;
+    private int bulkIdleTickCount;
+    private boolean isProbeOutstanding;
+    private long probeSentNanos;
+    private long roundTripNanos = Long.MAX_VALUE;
+
+    NodeEndpoint(String address, ChannelFactory channels, ClientOptions options, Listener listener) {
+        this.address = address;
+        this.channels = channels;
+        this.options = options;
+        this.listener = listener;
+    }
+
+    /** Returns why the node is suspected, or null if it is not. */
+    @Nullable
+    String getSuspicionCause() {
+        return suspicionCause;
+    }
+
+    /** Returns the shortest round trip of a probe, or {@code Long.MAX_VALUE} before the first. */
+    long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    /** Starts a connection if there is none, unless the last one failed a moment ago. */
+    void connectIfDue() {
+        if (mainStream == null && System.nanoTime() - reconnectNanos >= 0) {
+            getMainStream();
+        }
+    }
+
+    void sendOperation(Operation operation) {
+        BatchStream stream = getMainStream();
+        if (operation.byteCount > MAX_SMALL_REQUEST_BYTES) {
+            if (bulkStream == null) {
+                bulkStream = openStream();
+            }
+            bulkIdleTickCount = 0;
+            stream = bulkStream;
+        }
+        stream.enqueueOperation(operation);
+        scheduleTick();
+    }
+
+    void close(String cause) {
+        if (mainStream != null) {
+            mainStream.close(cause);
+        }
+        closeBulkStream(cause);
+    }
+
+    @Override
+    public void handleConnected(BatchStream stream) {
+        if (stream.equals(mainStream)) {
+            silentTickCount = 0;
+            sendProbe(stream);
+        }
+    }
+
+    @Override
+    public void handleBatch(BatchStream stream, long shardMapVersion) {
+        if (stream.equals(mainStream)) {
+            suspicionCause = null;
+            if (isProbeOutstanding) {
+                isProbeOutstanding = false;
+                roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - probeSentNanos);
+            }
+            listener.handleShardMapVersion(stream.getChannel(), shardMapVersion);
+        }
+    }
+
+    @Override
+    public void handleCopyEnd(Operation operation, RetryState.Step step) {
+        listener.handleCopyEnd(this, operation, step);
+    }
+
+    @Override
+    public void handleClosed(BatchStream stream, String cause) {
+        if (stream.equals(mainStream)) {
+            mainStream = null;
+            isProbeOutstanding = false;
+            suspicionCause = cause;
+            reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+            closeBulkStream("the main connection failed");
+        } else if (stream.equals(bulkStream)) {
+            bulkStream = null;
+        }
+    }
+
+    private BatchStream getMainStream() {
+        if (mainStream == null) {
+            mainStream = openStream();
+            silentTickCount = 0;
+            scheduleTick();
+        }
+        return mainStream;
+    }
+
+    private BatchStream openStream() {
+        FlushPacer pacer = new FlushPacer(options.batchInterval().toNanos(), System.nanoTime());
+        return new BatchStream(address, channels.createChannel(address), channels.getEventLoop(), pacer, this);
+    }
+
+    private void closeBulkStream(String cause) {
+        if (bulkStream != null) {
+            bulkStream.close(cause);
+        }
+    }
+
+    private void sendProbe(BatchStream stream) {
+        isProbeOutstanding = true;
+        probeSentNanos = System.nanoTime();
+        stream.sendProbe();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A tick is never cancelled.
+    private void scheduleTick() {
+        if (!isTickScheduled) {
+            isTickScheduled = true;
+            channels.getEventLoop().schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Ticks stop while the node owes nothing. */
+    private void runTick() {
+        isTickScheduled = false;
+        BatchStream stream = mainStream;
+        if (stream == null) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        stream.expireOperations(nowNanos);
+        if (bulkStream != null) {
+            bulkStream.expireOperations(nowNanos);
+        }
+        // An idle connection is not probed and could be dead at its next use, so the rarely used one is not kept.
+        if (bulkStream != null && !bulkStream.hasOperations() && ++bulkIdleTickCount >= BULK_IDLE_TICKS) {
+            closeBulkStream("idle");
+        }
+        silentTickCount = stream.pollReceivedBytes() ? 0 : silentTickCount + 1;
+        if (stream.isConnected() && !isProbeOutstanding && !stream.hasOperations() && bulkStream == null) {
+            silentTickCount = 0;
+            return;
+        }
+        checkSilence(stream);
+        scheduleTick();
+    }
+
+    private void checkSilence(BatchStream stream) {
+        if (stream.isConnected()) {
+            if (silentTickCount >= SILENCE_TICKS) {
+                stream.close("no answer for " + SILENCE_TICKS * TICK_MILLIS + " ms");
+            } else if (silentTickCount == PROBE_TICKS) {
+                sendProbe(stream);
+            }
+        } else if (silentTickCount >= SLOW_CONNECT_TICKS) {
+            String cause = "no connection after " + silentTickCount * TICK_MILLIS + " ms";
+            suspicionCause = stream.describeFailure(cause);
+            stream.releaseUnsentOperations(operation -> true, cause);
+            closeBulkStream(cause);
+            if (silentTickCount >= CONNECT_TIMEOUT_TICKS) {
+                stream.close(cause);
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.kopra.client;
+
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One request from submission to completion. After submission, only the event loop uses it. */
+final class Operation {
+    final RetryState retryState;
+    final Deadline deadline;
+    final int byteCount;
+    final CompletableFuture<RetryState> completion = new CompletableFuture<>();
+
+    /** The nodes that failed this request since its last backoff. */
+    final List<NodeEndpoint> failedEndpoints = new ArrayList<>();
+
+    int backoffCount;
+
+    /** When the outstanding copy counts as lost. */
+    long responseDueNanos;
+
+    Operation(Request request, Deadline deadline) {
+        this.retryState = new RetryState(request, TransactionId::generateId);
+        this.deadline = deadline;
+        this.byteCount = request.getSerializedSize();
+    }
+
+    Request getRequest() {
+        return retryState.getRequest();
+    }
+}

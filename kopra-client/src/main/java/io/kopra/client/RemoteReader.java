@@ -1,0 +1,107 @@
+package io.kopra.client;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a group from the cluster at one position, which its first read determines. */
+final class RemoteReader implements RowReader {
+    private final Function<ReadRequest, Response> blockingRead;
+    private ReadRequest nextRead;
+    private boolean hasPosition;
+    private long position;
+    private @Nullable Response failure;
+
+    /** Later reads are PINNED if {@code firstRead} creates a pin, and EXACT otherwise. */
+    RemoteReader(ReadRequest firstRead, Function<ReadRequest, Response> blockingRead) {
+        this.nextRead = firstRead;
+        this.blockingRead = blockingRead;
+    }
+
+    boolean hasPosition() {
+        return hasPosition;
+    }
+
+    long getPosition() {
+        if (!hasPosition) {
+            readResults(List.of());
+        }
+        return position;
+    }
+
+    /** Returns the response of the first failed read, even if the caller caught its exception. */
+    @Nullable
+    Response getFailure() {
+        return failure;
+    }
+
+    /** Returns the request that releases the pin, or null if there is no pin. */
+    @Nullable
+    ReadRequest createPinRelease() {
+        return nextRead.getPinId() == 0
+                ? null
+                : nextRead.toBuilder().setReleasesPin(true).build();
+    }
+
+    @Override
+    public @Nullable ByteString getValue(ByteString key) {
+        return ValueResult.extractValue(
+                readResults(List.of(Requests.createGetQuery(key))).get(0));
+    }
+
+    @Override
+    public List<@Nullable ByteString> getValues(List<ByteString> keys) {
+        List<@Nullable ByteString> values = new ArrayList<>(keys.size());
+        for (List<ByteString> chunk : Lists.partition(keys, Limits.MAX_QUERIES)) {
+            for (QueryResult result :
+                    readResults(chunk.stream().map(Requests::createGetQuery).toList())) {
+                values.add(ValueResult.extractValue(result));
+            }
+        }
+        return values;
+    }
+
+    @Override
+    public QueryResult scanRows(Scan scan) {
+        return readResults(List.of(Requests.createScanQuery(scan))).get(0);
+    }
+
+    private List<QueryResult> readResults(List<Query> queries) {
+        Response response =
+                blockingRead.apply(nextRead.toBuilder().addAllQueries(queries).build());
+        if (response.getError().getCode() == ErrorCode.LIMIT_EXCEEDED && queries.size() > 1) {
+            // The values exceed MAX_READ_BYTES together.
+            List<QueryResult> results = new ArrayList<>(readResults(queries.subList(0, queries.size() / 2)));
+            results.addAll(readResults(queries.subList(queries.size() / 2, queries.size())));
+            return results;
+        }
+        if (response.hasError()) {
+            failure = failure == null ? response : failure;
+            throw new KopraException(response.getError());
+        }
+        if (!hasPosition) {
+            hasPosition = true;
+            position = response.getPosition();
+            nextRead = nextRead.getCreatesPin()
+                    ? ReadRequest.newBuilder()
+                            .setConsistency(Consistency.PINNED)
+                            .setPinId(response.getPinId())
+                            .build()
+                    : ReadMode.requireExactly(position).createRequestBuilder().build();
+        }
+        return response.getResultsList();
+    }
+}

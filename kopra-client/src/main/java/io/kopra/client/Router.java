@@ -1,0 +1,89 @@
+package io.kopra.client;
+
+import io.kopra.api.Shards;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps a group to the nodes that store it. Until the first shard map arrives, every group maps to the seeds, which
+ * forward requests. Used only on the event loop.
+ */
+final class Router {
+    private static final Comparator<NodeEndpoint> NEAREST_FIRST =
+            Comparator.comparingLong(NodeEndpoint::getRoundTripNanos);
+
+    /** The nodes of one shard: in the client's site, and elsewhere. */
+    record Route(List<NodeEndpoint> localEndpoints, List<NodeEndpoint> remoteEndpoints) {
+        List<NodeEndpoint> sortByPreference() {
+            List<NodeEndpoint> endpoints = new ArrayList<>(remoteEndpoints);
+            endpoints.sort(NEAREST_FIRST);
+            endpoints.addAll(0, localEndpoints);
+            return endpoints;
+        }
+    }
+
+    private final String site;
+    private final Function<String, NodeEndpoint> endpointFactory;
+    private final Map<String, NodeEndpoint> endpointsByAddress = new HashMap<>();
+    private List<Route> routesByShard;
+    private @Nullable ShardMap shardMap;
+
+    Router(ClientConfig config, Function<String, NodeEndpoint> endpointFactory) {
+        this.site = config.site();
+        this.endpointFactory = endpointFactory;
+        Route seedRoute = new Route(new ArrayList<>(), new ArrayList<>());
+        config.seeds()
+                .forEach((seedSite, addresses) ->
+                        addresses.forEach(address -> addEndpoint(seedRoute, seedSite, address)));
+        routesByShard = List.of(seedRoute);
+    }
+
+    Route findRoute(String groupId) {
+        return routesByShard.get(Shards.computeShard(groupId, routesByShard.size()));
+    }
+
+    Collection<NodeEndpoint> getEndpoints() {
+        return endpointsByAddress.values();
+    }
+
+    long getShardMapVersion() {
+        return shardMap == null ? 0 : shardMap.getVersion();
+    }
+
+    /** Ignores a map that is not newer, or that belongs to another cluster than the first one. */
+    void adoptShardMap(ShardMap newMap) {
+        if (newMap.getVersion() <= getShardMapVersion()
+                || (shardMap != null && !shardMap.getClusterId().equals(newMap.getClusterId()))) {
+            return;
+        }
+        Map<Integer, Member> membersById = new HashMap<>();
+        newMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
+        List<Route> routes = new ArrayList<>();
+        for (Shard shard : newMap.getShardsList()) {
+            Route route = new Route(new ArrayList<>(1), new ArrayList<>(shard.getMemberIdsCount()));
+            for (int siteIndex = 0; siteIndex < shard.getMemberIdsCount(); siteIndex++) {
+                Member member = membersById.get(shard.getMemberIds(siteIndex));
+                if (member != null && (shard.getJoiningSites() & (1 << siteIndex)) == 0) {
+                    addEndpoint(route, newMap.getSites(siteIndex).getName(), member.getAddress());
+                }
+            }
+            routes.add(route);
+        }
+        shardMap = newMap;
+        routesByShard = routes;
+    }
+
+    private void addEndpoint(Route route, String nodeSite, String address) {
+        NodeEndpoint endpoint = endpointsByAddress.computeIfAbsent(address, endpointFactory);
+        (nodeSite.equals(site) ? route.localEndpoints : route.remoteEndpoints).add(endpoint);
+    }
+}

@@ -1,0 +1,129 @@
+package io.kopra.client;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
+import io.kopra.api.KopraException;
+import io.kopra.api.ReadTransaction;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Writes;
+import io.kopra.client.CommitOutcome.Committed;
+import io.kopra.client.CommitOutcome.Refused;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs transaction functions on the calling thread, which blocks on their reads and commits. */
+record TransactionRunner(Dispatcher dispatcher, String groupId) {
+    private static final Duration PIN_RELEASE_TIMEOUT = Duration.ofMillis(500);
+
+    /** Only a refusal reruns the function: the dispatcher resolves an undecided commit, or ends it as unknown. */
+    <T> TransactionResult<T> runOptimistically(
+            Deadline deadline, Function<Transaction, ? extends @Nullable T> function) {
+        long turnId = 0;
+        for (int runCount = 0; ; runCount++) {
+            TransactionResult<T> result = runOnce(deadline, function, turnId, runCount > 0);
+            if (!(result.outcome() instanceof Refused refused)
+                    || refused.error().getCode() != ErrorCode.STALE_POSITION) {
+                return result;
+            }
+            turnId = refused.error().getTurnId();
+            if (turnId == 0 && runCount > 0) {
+                long delayNanos = Backoff.computeDelayNanos(runCount - 1, ThreadLocalRandom.current());
+                LockSupport.parkNanos(Math.min(delayNanos, deadline.getRemainingNanos(System.nanoTime())));
+            }
+            if (deadline.isExpired(System.nanoTime()) || Thread.currentThread().isInterrupted()) {
+                return result;
+            }
+        }
+    }
+
+    <T extends @Nullable Object> T runReadOnly(
+            ReadMode mode, Duration readTimeout, Function<ReadTransaction, T> function) {
+        RemoteReader reader = new RemoteReader(
+                mode.createRequestBuilder().setCreatesPin(true).build(),
+                read -> executeRead(read, Deadline.startTimeout(readTimeout)));
+        try {
+            return function.apply(new BufferedTransaction(groupId, reader::getPosition, reader));
+        } finally {
+            ReadRequest release = reader.createPinRelease();
+            if (release != null) {
+                // If this fails, the pin expires.
+                executeRead(release, Deadline.startTimeout(PIN_RELEASE_TIMEOUT));
+            }
+        }
+    }
+
+    private <T> TransactionResult<T> runOnce(
+            Deadline deadline, Function<Transaction, ? extends @Nullable T> function, long turnId, boolean isRerun) {
+        RemoteReader reader = new RemoteReader(ReadRequest.getDefaultInstance(), read -> executeRead(read, deadline));
+        BufferedTransaction transaction = new BufferedTransaction(groupId, reader::getPosition, reader);
+        T value = null;
+        Writes writes = Writes.getDefaultInstance();
+        try {
+            value = function.apply(transaction);
+            writes = transaction.getWrites();
+        } catch (RuntimeException exception) {
+            if (reader.getFailure() == null) {
+                if (exception instanceof KopraException failure && isInvalidInput(failure.getCode())) {
+                    return createRefusal(RetryState.createErrorResponse(failure.getError()));
+                }
+                throw exception;
+            }
+        }
+        Response readFailure = reader.getFailure();
+        if (readFailure != null) {
+            boolean needsTurn = isRerun && readFailure.getError().getCode() == ErrorCode.STALE_POSITION;
+            return createRefusal(needsTurn ? awaitTurn(reader.getPosition(), readFailure, deadline) : readFailure);
+        }
+        if (!transaction.hasWrites()) {
+            return new TransactionResult<>(
+                    new Committed(Requests.generateTransactionId(), reader.getPosition(), ByteString.EMPTY), value);
+        }
+        CommitRequest.Builder commit = CommitRequest.newBuilder().setWrites(writes);
+        if (reader.hasPosition()) {
+            commit.setBasePosition(reader.getPosition()).setRequestsTurn(true).setTurnId(turnId);
+        }
+        CommitOutcome outcome =
+                executeRequest(Requests.createCommit(groupId, commit), deadline).getOutcome();
+        return new TransactionResult<>(outcome, outcome instanceof Refused ? null : value);
+    }
+
+    /**
+     * On a busy group, a function with several reads may never reach its commit, where turns are given. An empty commit
+     * on the stale position cannot succeed, and joins the queue for a turn.
+     */
+    private Response awaitTurn(long stalePosition, Response readFailure, Deadline deadline) {
+        CommitRequest.Builder commit = CommitRequest.newBuilder()
+                .setWrites(Writes.getDefaultInstance())
+                .setBasePosition(stalePosition)
+                .setRequestsTurn(true);
+        Response response =
+                executeRequest(Requests.createCommit(groupId, commit), deadline).getResponse();
+        return response.getError().getCode() == ErrorCode.STALE_POSITION ? response : readFailure;
+    }
+
+    private static boolean isInvalidInput(ErrorCode code) {
+        return code == ErrorCode.LIMIT_EXCEEDED || code == ErrorCode.INVALID_REQUEST;
+    }
+
+    private static <T> TransactionResult<T> createRefusal(Response failure) {
+        return new TransactionResult<>(
+                new Refused(Requests.generateTransactionId(), failure.getError(), failure.getPosition()), null);
+    }
+
+    private Response executeRead(ReadRequest read, Deadline deadline) {
+        return executeRequest(Requests.createRead(groupId, read), deadline).getResponse();
+    }
+
+    private RetryState executeRequest(Request request, Deadline deadline) {
+        dispatcher.checkBlockingAllowed();
+        return dispatcher.submitRequest(request, deadline).join();
+    }
+}

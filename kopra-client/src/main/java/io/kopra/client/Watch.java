@@ -1,0 +1,112 @@
+package io.kopra.client;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.Change;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** A subscription to a group's committed changes: a loop of long polls, each at the nearest site that can serve it. */
+public final class Watch implements AutoCloseable {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** While disconnected, polls are short, so that a recovery is reported even if the group is idle. */
+    private static final Duration RECOVERY_POLL_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Set<ErrorCode> PERMANENT_CODES = Set.of(
+            ErrorCode.POSITION_TOO_OLD,
+            ErrorCode.INVALID_REQUEST,
+            ErrorCode.LIMIT_EXCEEDED,
+            ErrorCode.PERMISSION_DENIED);
+
+    private final Dispatcher dispatcher;
+    private final String groupId;
+    private final WatchListener listener;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private volatile long position;
+    private int failureCount;
+
+    Watch(Dispatcher dispatcher, String groupId, long afterPosition, WatchListener listener) {
+        this.dispatcher = dispatcher;
+        this.groupId = groupId;
+        this.position = afterPosition;
+        this.listener = listener;
+    }
+
+    /** Returns the position through which all changes were delivered. A new watch can resume after it. */
+    public long getPosition() {
+        return position;
+    }
+
+    /**
+     * Completes when the watch or its client is closed. Fails with the exception of the listener, or with {@link
+     * KopraException} if the watch cannot continue, as on {@code POSITION_TOO_OLD}.
+     */
+    public CompletableFuture<Void> getCompletion() {
+        return completion;
+    }
+
+    @Override
+    public void close() {
+        completion.complete(null);
+    }
+
+    static Request createPollRequest(String groupId, long afterPosition) {
+        Request.Builder request = Request.newBuilder().setGroupId(groupId);
+        request.getWatchBuilder().setAfterPosition(afterPosition);
+        return request.build();
+    }
+
+    void pollChanges() {
+        if (completion.isDone()) {
+            return;
+        }
+        Deadline deadline = Deadline.startTimeout(failureCount == 0 ? POLL_TIMEOUT : RECOVERY_POLL_TIMEOUT);
+        dispatcher
+                .submitRequest(createPollRequest(groupId, position), deadline)
+                .thenAccept(retryState -> handleResponse(retryState.getResponse()))
+                .exceptionally(failure -> {
+                    completion.completeExceptionally(failure);
+                    return null;
+                });
+    }
+
+    private void handleResponse(Response response) {
+        if (dispatcher.isClosed() || completion.isDone()) {
+            close();
+        } else if (!response.hasError()) {
+            deliverChanges(response);
+        } else if (PERMANENT_CODES.contains(response.getError().getCode())) {
+            completion.completeExceptionally(new KopraException(response.getError()));
+        } else {
+            if (failureCount == 0) {
+                listener.onDisconnected(response.getError());
+            }
+            long delayNanos = Backoff.computeDelayNanos(failureCount++, ThreadLocalRandom.current());
+            // Not a timer of the event loop, which drops its timers when the client closes.
+            CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(this::pollChanges);
+        }
+    }
+
+    private void deliverChanges(Response response) {
+        if (failureCount > 0) {
+            failureCount = 0;
+            listener.onReconnected();
+        }
+        for (Change change : response.getChangesList()) {
+            if (completion.isDone()) {
+                return;
+            }
+            listener.onChange(change);
+            position = change.getPosition();
+        }
+        position = Math.max(position, response.getPosition());
+        pollChanges();
+    }
+}

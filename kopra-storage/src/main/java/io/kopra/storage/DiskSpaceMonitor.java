@@ -1,0 +1,34 @@
+package io.kopra.storage;
+
+import java.io.IOException;
+
+/** Caches whether the disk is full. One thread refreshes it, and any thread reads it. */
+final class DiskSpaceMonitor {
+    interface FreeSpaceSource {
+        long measureFreeBytes() throws IOException;
+    }
+
+    private final FreeSpaceSource source;
+    private final long reserveBytes;
+    private volatile long freeBytes;
+    private volatile boolean isDiskFull;
+
+    DiskSpaceMonitor(FreeSpaceSource source, long reserveBytes) {
+        this.source = source;
+        this.reserveBytes = reserveBytes;
+    }
+
+    /** A full disk stays full until a quarter more than the reserve is free, so that the state does not oscillate. */
+    void refreshState() throws IOException {
+        freeBytes = source.measureFreeBytes();
+        isDiskFull = freeBytes < (isDiskFull ? reserveBytes + reserveBytes / 4 : reserveBytes);
+    }
+
+    boolean isDiskFull() {
+        return isDiskFull;
+    }
+
+    long getFreeBytes() {
+        return freeBytes;
+    }
+}

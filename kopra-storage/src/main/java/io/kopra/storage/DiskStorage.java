@@ -1,0 +1,134 @@
+package io.kopra.storage;
+
+import io.kopra.core.environment.Storage;
+import io.kopra.core.environment.StorageBatch;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.storage.rows.RocksLibrary;
+import io.kopra.storage.rows.RocksStore;
+import io.kopra.storage.wal.LocalWalDirectory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The production storage: a WAL and a RocksDB store in a {@link DataDirectory}. */
+public final class DiskStorage implements Storage, Closeable {
+    /** Opening the store writes a few small files. On a disk with no space left, deleting this file makes room. */
+    private static final String BALLAST_FILE = "ballast";
+
+    private static final int BALLAST_BYTES = 4 << 20;
+
+    private final RocksStore store;
+    private final StorageEngine engine;
+    private final DiskSpaceMonitor diskSpace;
+    private final StoragePipeline pipeline;
+
+    private DiskStorage(RocksStore store, StorageEngine engine, DiskSpaceMonitor diskSpace, StoragePipeline pipeline) {
+        this.store = store;
+        this.engine = engine;
+        this.diskSpace = diskSpace;
+        this.pipeline = pipeline;
+    }
+
+    /**
+     * Opens or creates the storage.
+     *
+     * @param loopExecutor runs the callbacks of batches, in order
+     * @param fatalErrorHandler called at most once, on any thread, when a write, sync or read fails; no callback runs
+     *     afterwards. It must not call {@link #close} itself. A {@link DataDamageException} means that the data must be
+     *     set aside; any other failure must stop the process.
+     * @throws DataDamageException if the data must be set aside; {@link #replayWal} may throw it too
+     */
+    public static DiskStorage open(
+            DataDirectory directory,
+            StorageSettings settings,
+            Executor loopExecutor,
+            Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        FileStore disk = Files.getFileStore(directory.getPath());
+        DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(disk::getUsableSpace, settings.diskReserveBytes());
+        diskSpace.refreshState();
+        adjustBallast(directory.getPath().resolve(BALLAST_FILE), diskSpace.getFreeBytes());
+        RocksLibrary.loadLibrary(directory.getPath());
+        RocksStore store = RocksStore.open(directory.createStoreDirectory(), settings);
+        try {
+            StorageEngine engine = StorageEngine.open(
+                    new LocalWalDirectory(directory.createWalDirectory(), settings.usesDirectIo()),
+                    store,
+                    settings.wal(),
+                    new SecureRandom().nextLong());
+            StoragePipeline pipeline = new StoragePipeline(engine, diskSpace, loopExecutor, fatalErrorHandler);
+            store.setReadFailureListener(pipeline::reportFailure);
+            return new DiskStorage(store, engine, diskSpace, pipeline);
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    private static void adjustBallast(Path file, long freeBytes) throws IOException {
+        if (freeBytes < BALLAST_BYTES) {
+            Files.deleteIfExists(file);
+        } else if (freeBytes > 8L * BALLAST_BYTES && !(Files.exists(file) && Files.size(file) == BALLAST_BYTES)) {
+            Files.write(file, new byte[BALLAST_BYTES]);
+        }
+    }
+
+    @Override
+    public long replayWal(BatchReplayer replayer) {
+        try {
+            long lastSequence = engine.replayWal(replayer);
+            pipeline.startThreads();
+            return lastSequence;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot replay the WAL: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void submitBatch(StorageBatch batch, Runnable onSynced, Runnable onWritten) {
+        pipeline.submitBatch(new BatchQueue.Submission(batch, onSynced, onWritten));
+    }
+
+    @Override
+    public StoreSnapshot acquireSnapshot() {
+        return store.acquireSnapshot();
+    }
+
+    @Override
+    public boolean isDiskFull() {
+        return diskSpace.isDiskFull();
+    }
+
+    /** Any thread may call this, also during and after {@link #close}. */
+    public StorageStatistics getStatistics() {
+        return new StorageStatistics(
+                pipeline.getWalCounters(),
+                engine.computeLiveWalBytes(),
+                pipeline.getUnwrittenBatchCount(),
+                diskSpace.getFreeBytes(),
+                diskSpace.isDiskFull(),
+                store.readStatistics());
+    }
+
+    /**
+     * Syncs and applies the submitted batches without their callbacks, waits for running reads, and flushes the store.
+     * Later reads of a snapshot throw {@link IllegalStateException}.
+     */
+    @Override
+    public void close() throws IOException {
+        try {
+            pipeline.stopThreads();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("Interrupted while the storage threads were stopping", e);
+        }
+        store.close();
+        engine.close();
+    }
+}

@@ -1,0 +1,214 @@
+package io.kopra.storage;
+
+import io.kopra.core.environment.StorageBatch;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.storage.BatchQueue.Submission;
+import io.kopra.storage.StorageStatistics.WalCounters;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Drives a {@link StorageEngine} with three threads, so that a sync never waits for a stalled store or a new segment.
+ * The first failure stops all of them, and no callback runs after it.
+ */
+final class StoragePipeline {
+    /** Larger runs cost fewer wake-ups and snapshots, and nothing on the commit path waits for them. */
+    private static final Duration APPLY_LINGER = Duration.ofMillis(15);
+
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+    private static final Duration FULL_DISK_RETRY_INTERVAL = Duration.ofMillis(100);
+
+    /** Maintenance also runs whenever this much has been appended. */
+    private static final long MAINTENANCE_INTERVAL_BYTES = 4 << 20;
+
+    private interface Task {
+        void runTask() throws IOException, InterruptedException;
+    }
+
+    private final StorageEngine engine;
+    private final DiskSpaceMonitor diskSpace;
+    private final Executor loopExecutor;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final BatchQueue syncQueue = new BatchQueue(batch -> batch.records().getSerializedSize(), 0);
+    private final BatchQueue applyQueue = new BatchQueue(StoragePipeline::measureWriteBytes, APPLY_LINGER.toNanos());
+    private final Thread syncThread = createThread("kopra-wal-sync", this::syncBatches);
+    private final Thread applyThread = createThread("kopra-store-apply", this::applyBatches);
+    private final Thread maintenanceThread = createThread("kopra-storage-maintenance", this::runMaintenance);
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private final AtomicLong unwrittenBatchCount = new AtomicLong();
+    private volatile WalCounters walCounters = new WalCounters(0, 0, 0, 0);
+    private volatile boolean isStopping;
+
+    StoragePipeline(
+            StorageEngine engine,
+            DiskSpaceMonitor diskSpace,
+            Executor loopExecutor,
+            Consumer<Throwable> fatalErrorHandler) {
+        this.engine = engine;
+        this.diskSpace = diskSpace;
+        this.loopExecutor = loopExecutor;
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    /** Called once, after the WAL has been replayed. */
+    void startThreads() {
+        syncThread.start();
+        applyThread.start();
+        maintenanceThread.start();
+    }
+
+    void submitBatch(Submission submission) {
+        if (isRunning()) {
+            unwrittenBatchCount.incrementAndGet();
+            syncQueue.addSubmission(submission);
+        }
+    }
+
+    /** Stops the pipeline, and passes the first failure to the fatal error handler. */
+    void reportFailure(Throwable failure) {
+        if (hasFailed.compareAndSet(false, true)) {
+            syncQueue.closeQueue();
+            applyQueue.closeQueue();
+            fatalErrorHandler.accept(failure);
+        }
+    }
+
+    /** Completes the submitted batches without their callbacks, unless the disk is full, and waits for the threads. */
+    void stopThreads() throws InterruptedException {
+        isStopping = true;
+        syncQueue.closeQueue();
+        syncThread.join();
+        applyQueue.closeQueue();
+        applyThread.join();
+        LockSupport.unpark(maintenanceThread);
+        maintenanceThread.join();
+    }
+
+    WalCounters getWalCounters() {
+        return walCounters;
+    }
+
+    long getUnwrittenBatchCount() {
+        return unwrittenBatchCount.get();
+    }
+
+    private boolean isRunning() {
+        return !isStopping && !hasFailed.get();
+    }
+
+    private Thread createThread(String name, Task task) {
+        return Thread.ofPlatform().name(name).daemon().unstarted(() -> {
+            try {
+                task.runTask();
+            } catch (Throwable failure) {
+                reportFailure(failure);
+            }
+        });
+    }
+
+    private void syncBatches() throws IOException, InterruptedException {
+        for (List<Submission> run = syncQueue.takeRun(); !hasFailed.get(); run = syncQueue.takeRun()) {
+            if (run.isEmpty()) {
+                engine.sealWal();
+                return;
+            }
+            long startNanos = System.nanoTime();
+            List<StorageBatch> batches = extractBatches(run);
+            if (!retryWhileDiskFull(() -> engine.appendBatches(batches))) {
+                return;
+            }
+            engine.syncWal();
+            long syncNanos = System.nanoTime() - startNanos;
+            countSync(run.size(), syncNanos);
+            scheduleCallbacks(run, Submission::onSynced);
+            run.forEach(applyQueue::addSubmission);
+        }
+    }
+
+    private void countSync(int batchCount, long syncNanos) {
+        WalCounters previous = walCounters;
+        long writtenBytes = engine.getWrittenWalBytes();
+        walCounters = new WalCounters(
+                previous.syncCount() + 1,
+                previous.syncNanos() + syncNanos,
+                previous.batchCount() + batchCount,
+                writtenBytes);
+        if (writtenBytes / MAINTENANCE_INTERVAL_BYTES != previous.writtenBytes() / MAINTENANCE_INTERVAL_BYTES) {
+            LockSupport.unpark(maintenanceThread);
+        }
+    }
+
+    private void applyBatches() throws IOException, InterruptedException {
+        for (List<Submission> run = applyQueue.takeRun();
+                !run.isEmpty() && !hasFailed.get();
+                run = applyQueue.takeRun()) {
+            List<StorageBatch> batches = extractBatches(run);
+            if (!retryWhileDiskFull(() -> engine.applyBatches(batches))) {
+                return;
+            }
+            unwrittenBatchCount.addAndGet(-run.size());
+            scheduleCallbacks(run, Submission::onWritten);
+        }
+    }
+
+    private void runMaintenance() throws IOException {
+        while (isRunning()) {
+            diskSpace.refreshState();
+            engine.runMaintenance();
+            LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
+        }
+    }
+
+    /** Returns false if the pipeline stopped before there was space. */
+    private boolean retryWhileDiskFull(Task task) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                task.runTask();
+                return true;
+            } catch (DiskFullException e) {
+                if (!isRunning()) {
+                    return false;
+                }
+                Thread.sleep(FULL_DISK_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private void scheduleCallbacks(List<Submission> run, Function<Submission, Runnable> callbackSelector) {
+        if (isRunning()) {
+            loopExecutor.execute(() -> {
+                for (Submission submission : run) {
+                    if (isRunning()) {
+                        callbackSelector.apply(submission).run();
+                    }
+                }
+            });
+        }
+    }
+
+    private static List<StorageBatch> extractBatches(List<Submission> run) {
+        return run.stream().map(Submission::batch).toList();
+    }
+
+    private static long measureWriteBytes(StorageBatch batch) {
+        long sizeBytes = 0;
+        for (StoreWrite write : batch.writes()) {
+            sizeBytes += switch (write) {
+                case StoreWrite.Put put -> put.key().size() + put.value().size();
+                case StoreWrite.Delete delete -> delete.key().size();
+                case StoreWrite.DeleteRange range ->
+                    range.start().size() + range.end().size();
+                case StoreWrite.ApplyEffects apply ->
+                    apply.keyPrefix().size() + apply.effects().size();
+            };
+        }
+        return sizeBytes;
+    }
+}

@@ -1,0 +1,31 @@
+package io.kopra.storage.rows;
+
+import io.kopra.storage.DataDamageException;
+import io.kopra.storage.DiskFullException;
+import java.io.IOException;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** Sorts RocksDB's errors into damage, a full disk and the rest. */
+final class RocksFailures {
+    private RocksFailures() {}
+
+    /**
+     * Returns the exception to throw for {@code failure}.
+     *
+     * @throws DataDamageException if a file is corrupt or missing
+     */
+    static IOException translateFailure(RocksDBException failure) {
+        Status status = failure.getStatus();
+        String message = String.valueOf(failure.getMessage());
+        if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+            return new DiskFullException("No disk space for the store: " + message, failure);
+        }
+        // The Java binding has no subcode for a missing file; RocksDB's text for it is not localized.
+        if ((status != null && status.getCode() == Status.Code.Corruption)
+                || message.contains("No such file or directory")) {
+            throw new DataDamageException("The store is damaged: " + message, failure);
+        }
+        return new IOException("The store failed: " + message, failure);
+    }
+}

@@ -1,0 +1,128 @@
+package io.kopra.storage.rows;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.kopra.core.environment.Table;
+import io.kopra.storage.StorageSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBufferManager;
+
+/** The RocksDB configuration and the native objects that it needs. journal/row-store.md has the measurements. */
+final class RocksOptions implements AutoCloseable {
+    /** Bloom filters cover this many leading key bytes, so a scan within one such prefix skips most files. */
+    static final int PREFIX_BYTES = 6;
+
+    private static final long MAX_MEMTABLE_BYTES = 256L << 20;
+
+    /** Each range tombstone makes the next read sort all those in its memtable, so this many cause a flush. */
+    private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 1_000;
+
+    private final List<AbstractNativeReference> resources = new ArrayList<>();
+    private final StorageSettings settings;
+    private final Cache cache;
+    private final long memtableBytes;
+
+    RocksOptions(StorageSettings settings) {
+        this.settings = settings;
+        this.cache = registerResource(new LRUCache(settings.memoryBytes(), -1, false, 0.5));
+        this.memtableBytes = Math.min(settings.memoryBytes() / 4, MAX_MEMTABLE_BYTES);
+    }
+
+    DBOptions createDatabaseOptions() {
+        return registerResource(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setAtomicFlush(true)
+                // Memtables are charged to the block cache, which shrinks as they grow.
+                .setWriteBufferManager(registerResource(new WriteBufferManager(2 * memtableBytes, cache)))
+                .setAllowConcurrentMemtableWrite(false)
+                .setUseDirectIoForFlushAndCompaction(settings.usesDirectIo())
+                .setMaxBackgroundJobs(4)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setAllowFAllocate(false)
+                .setMaxManifestFileSize(2 << 20)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(1 << 20)
+                .setKeepLogFileNum(3)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    /** Returns the default column family, which holds the {@link StoreProgress}, and then one for each table. */
+    List<ColumnFamilyDescriptor> createColumnFamilies() {
+        List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+        descriptors.add(new ColumnFamilyDescriptor(
+                RocksDB.DEFAULT_COLUMN_FAMILY,
+                registerResource(new ColumnFamilyOptions()).setTableFormatConfig(createTableFormat())));
+        for (Table table : Table.values()) {
+            descriptors.add(new ColumnFamilyDescriptor(
+                    table.name().toLowerCase(Locale.ROOT).getBytes(US_ASCII), createTableOptions(table)));
+        }
+        return descriptors;
+    }
+
+    static boolean hasPrefixFilter(Table table) {
+        return table == Table.ROWS || table == Table.ENTRIES;
+    }
+
+    long getMemoryUsageBytes() {
+        return cache.getUsage();
+    }
+
+    private ColumnFamilyOptions createTableOptions(Table table) {
+        Options options = registerResource(new Options());
+        if (table == Table.ENTRIES || table == Table.METADATA) {
+            // Compacts a file as soon as it is written if half of it, or of any 4,096 adjacent keys, is tombstones.
+            options.setTablePropertiesCollectorFactory(List.of(registerResource(
+                    TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(4_096, 2_048, 0.5))));
+        }
+        ColumnFamilyOptions tableOptions = registerResource(new ColumnFamilyOptions(options))
+                .setTableFormatConfig(createTableFormat())
+                .setWriteBufferSize(memtableBytes)
+                .setMaxWriteBufferNumber(3)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
+        if (hasPrefixFilter(table)) {
+            tableOptions.useCappedPrefixExtractor(PREFIX_BYTES);
+        }
+        return tableOptions;
+    }
+
+    private BlockBasedTableConfig createTableFormat() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(8 << 10)
+                .setFilterPolicy(registerResource(new BloomFilter(10)))
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
+    }
+
+    private <T extends AbstractNativeReference> T registerResource(T resource) {
+        resources.add(resource);
+        return resource;
+    }
+
+    @Override
+    public void close() {
+        resources.reversed().forEach(AbstractNativeReference::close);
+    }
+}

@@ -1,0 +1,274 @@
+package io.kopra.storage.rows;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.InvariantViolationError;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.storage.DataDamageException;
+import io.kopra.storage.StorageSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** RocksDB with its own WAL off. All column families flush atomically, so a crash leaves a prefix of the writes. */
+public final class RocksStore implements OrderedStore, AutoCloseable {
+    private static final byte[] PROGRESS_KEY = "progress".getBytes(US_ASCII);
+    private static final int DEFAULT_COLUMN_FAMILY_ID = 0;
+
+    private final RocksDB database;
+    private final RocksOptions options;
+    private final List<ColumnFamilyHandle> columnFamilies;
+    private final List<RocksTable> tables = new ArrayList<>();
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final ReadGate gate = new ReadGate();
+    private final Set<SharedSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+    private volatile SharedSnapshot latestSnapshot;
+    private volatile Consumer<Throwable> readFailureListener = _ -> {};
+
+    private RocksStore(RocksDB database, RocksOptions options, List<ColumnFamilyHandle> columnFamilies) {
+        this.database = database;
+        this.options = options;
+        this.columnFamilies = columnFamilies;
+        for (Table table : Table.values()) {
+            tables.add(new RocksTable(
+                    database, columnFamilies.get(tables.size() + 1), RocksOptions.hasPrefixFilter(table)));
+        }
+        this.latestSnapshot = createSnapshot();
+    }
+
+    /**
+     * Opens or creates the store, after {@link RocksLibrary#loadLibrary}.
+     *
+     * @throws DataDamageException if a file is corrupt or missing
+     */
+    public static RocksStore open(Path directory, StorageSettings settings) throws IOException {
+        RocksOptions options = new RocksOptions(settings);
+        List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
+        try {
+            RocksDB database = RocksDB.open(
+                    options.createDatabaseOptions(),
+                    directory.toString(),
+                    options.createColumnFamilies(),
+                    columnFamilies);
+            return new RocksStore(database, options, columnFamilies);
+        } catch (RocksDBException e) {
+            options.close();
+            throw RocksFailures.translateFailure(e);
+        }
+    }
+
+    /** Sets who learns of a failed snapshot read before it throws, because the reader may catch the exception. */
+    public void setReadFailureListener(Consumer<Throwable> listener) {
+        readFailureListener = listener;
+    }
+
+    @Override
+    public void applyWrites(List<StoreWrite> writes, StoreProgress progress) throws IOException {
+        SharedSnapshot previousSnapshot = latestSnapshot;
+        WriteBatchEncoder encoder = new WriteBatchEncoder();
+        encoder.addPointWrite(DEFAULT_COLUMN_FAMILY_ID, PROGRESS_KEY, encodeProgress(progress));
+        try {
+            for (Map.Entry<Table, WriteSet> entry :
+                    WriteSets.groupByTable(writes).entrySet()) {
+                getTable(entry.getKey()).encodeWrites(entry.getValue(), previousSnapshot.snapshot, encoder);
+            }
+            try (WriteBatch batch = encoder.buildBatch()) {
+                database.write(writeOptions, batch);
+            }
+        } catch (RocksDBException e) {
+            throw RocksFailures.translateFailure(e);
+        }
+        latestSnapshot = createSnapshot();
+        previousSnapshot.close();
+        tables.forEach(RocksTable::closeIdleIterators);
+    }
+
+    private static ByteString encodeProgress(StoreProgress progress) {
+        return ByteString.copyFrom(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(progress.appliedSequence())
+                .putLong(progress.redoSequence())
+                .flip());
+    }
+
+    @Override
+    public StoreProgress readFlushedProgress() throws IOException {
+        // With the WAL off, this tier excludes the memtables.
+        try (ReadOptions flushedOnly = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER)) {
+            byte[] value = database.get(flushedOnly, PROGRESS_KEY);
+            if (value == null) {
+                return StoreProgress.EMPTY;
+            }
+            ByteBuffer buffer = ByteBuffer.wrap(value);
+            return new StoreProgress(buffer.getLong(), buffer.getLong());
+        } catch (RocksDBException e) {
+            throw RocksFailures.translateFailure(e);
+        }
+    }
+
+    @Override
+    public void requestFlush() throws IOException {
+        try (FlushOptions flushOptions =
+                new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+            database.flush(flushOptions, columnFamilies);
+        } catch (RocksDBException e) {
+            throw RocksFailures.translateFailure(e);
+        }
+    }
+
+    /** Makes no native call: all readers share the snapshot that the last write took. */
+    @Override
+    public StoreSnapshot acquireSnapshot() {
+        while (true) {
+            SharedSnapshot snapshot = latestSnapshot;
+            if (snapshot.tryAddReference()) {
+                return snapshot;
+            }
+        }
+    }
+
+    public StoreStatistics readStatistics() {
+        if (!gate.tryEnterGate()) {
+            return StoreStatistics.CLOSED;
+        }
+        try {
+            return new StoreStatistics(
+                    database.getAggregatedLongProperty("rocksdb.live-sst-files-size"),
+                    options.getMemoryUsageBytes(),
+                    database.getAggregatedLongProperty("rocksdb.size-all-mem-tables"),
+                    database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes"),
+                    openSnapshots.size(),
+                    database.getLongProperty("rocksdb.is-write-stopped") > 0
+                            || database.getLongProperty("rocksdb.actual-delayed-write-rate") > 0);
+        } catch (RocksDBException e) {
+            throw new InvariantViolationError("RocksDB lacks a statistics property", e);
+        } finally {
+            gate.exitGate();
+        }
+    }
+
+    /** Waits for running reads, and flushes. No write or flush request may run concurrently. */
+    @Override
+    public void close() {
+        if (gate.closeGate()) {
+            tables.forEach(RocksTable::close);
+            openSnapshots.forEach(SharedSnapshot::releaseNativeObjects);
+            database.close();
+            writeOptions.close();
+            options.close();
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The list is built from Table.values().
+    private RocksTable getTable(Table table) {
+        return tables.get(table.ordinal());
+    }
+
+    private SharedSnapshot createSnapshot() {
+        SharedSnapshot snapshot = new SharedSnapshot(database.getSnapshot());
+        openSnapshots.add(snapshot);
+        return snapshot;
+    }
+
+    /** A reference-counted snapshot. The store holds one reference for as long as the snapshot is the latest. */
+    private final class SharedSnapshot implements StoreSnapshot {
+        private final Snapshot snapshot;
+        private final ReadOptions readOptions;
+        private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+        SharedSnapshot(Snapshot snapshot) {
+            this.snapshot = snapshot;
+            this.readOptions = new ReadOptions().setSnapshot(snapshot);
+        }
+
+        boolean tryAddReference() {
+            return referenceCount.getAndUpdate(count -> count > 0 ? count + 1 : count) > 0;
+        }
+
+        @Override
+        public @Nullable ByteString getValue(Table table, ByteString key) {
+            beginRead();
+            try {
+                return getTable(table).getValue(readOptions, key);
+            } catch (RocksDBException e) {
+                throw reportReadFailure(e);
+            } finally {
+                gate.exitGate();
+            }
+        }
+
+        @Override
+        public void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor) {
+            beginRead();
+            try {
+                getTable(table)
+                        .scanRange(snapshot, new KeyRange(start.toByteArray(), end.toByteArray()), isReverse, visitor);
+            } catch (RocksDBException e) {
+                throw reportReadFailure(e);
+            } finally {
+                gate.exitGate();
+            }
+        }
+
+        private void beginRead() {
+            if (referenceCount.get() <= 0) {
+                throw new InvariantViolationError("Read from a closed snapshot");
+            }
+            if (!gate.tryEnterGate()) {
+                throw new IllegalStateException("The store is closed");
+            }
+        }
+
+        private RuntimeException reportReadFailure(RocksDBException cause) {
+            RuntimeException failure;
+            try {
+                failure = new UncheckedIOException(RocksFailures.translateFailure(cause));
+            } catch (DataDamageException damage) {
+                failure = damage;
+            }
+            readFailureListener.accept(failure);
+            return failure;
+        }
+
+        @Override
+        public void close() {
+            int remainingCount = referenceCount.decrementAndGet();
+            if (remainingCount < 0 || (remainingCount == 0 && equals(latestSnapshot))) {
+                throw new InvariantViolationError("A snapshot was closed more often than it was acquired");
+            }
+            if (remainingCount == 0 && gate.tryEnterGate()) {
+                try {
+                    releaseNativeObjects();
+                } finally {
+                    gate.exitGate();
+                }
+            }
+        }
+
+        void releaseNativeObjects() {
+            openSnapshots.remove(this);
+            readOptions.close();
+            database.releaseSnapshot(snapshot);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.kopra.storage.rows;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces the ordered writes to one table to their net effect: ranges to clear first, then one write for each key. The
+ * ranges then concern only keys that are already stored, and the sorted writes are cheaper to insert into a memtable.
+ */
+final class WriteSet {
+    /**
+     * A put, or a delete if {@code value} is null.
+     *
+     * @param order the position among all writes to the table
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Sorting compares the arrays directly; equals is never called.
+    record PointWrite(byte[] key, @Nullable ByteString value, int order) {}
+
+    private record RangeDelete(KeyRange range, int order) {}
+
+    private final List<PointWrite> pointWrites = new ArrayList<>();
+    private final List<RangeDelete> rangeDeletes = new ArrayList<>();
+
+    void addPointWrite(byte[] key, @Nullable ByteString value) {
+        pointWrites.add(new PointWrite(key, value, countWrites()));
+    }
+
+    void addRangeDelete(KeyRange range) {
+        if (!range.isEmpty()) {
+            rangeDeletes.add(new RangeDelete(range, countWrites()));
+        }
+    }
+
+    private int countWrites() {
+        return pointWrites.size() + rangeDeletes.size();
+    }
+
+    /** Returns the union of the deleted ranges, as disjoint ranges in key order. */
+    List<KeyRange> computeClearedRanges() {
+        List<KeyRange> ranges = new ArrayList<>();
+        for (RangeDelete delete : sortRangeDeletes()) {
+            KeyRange range = delete.range();
+            if (ranges.isEmpty()
+                    || Arrays.compareUnsigned(range.start(), ranges.getLast().end()) > 0) {
+                ranges.add(range);
+            } else if (Arrays.compareUnsigned(range.end(), ranges.getLast().end()) > 0) {
+                ranges.add(new KeyRange(ranges.removeLast().start(), range.end()));
+            }
+        }
+        return ranges;
+    }
+
+    /** Returns, in key order, the last write to each key unless a later range delete covers it. */
+    List<PointWrite> computeSurvivingWrites() {
+        // The sort is stable, so the writes to one key stay in order.
+        pointWrites.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
+        List<RangeDelete> deletes = sortRangeDeletes();
+        PriorityQueue<RangeDelete> startedDeletes =
+                new PriorityQueue<>(Comparator.comparingInt(RangeDelete::order).reversed());
+        List<PointWrite> survivors = new ArrayList<>(pointWrites.size());
+        int deleteIndex = 0;
+        for (int index = 0; index < pointWrites.size(); index++) {
+            PointWrite write = pointWrites.get(index);
+            if (index + 1 < pointWrites.size()
+                    && Arrays.equals(write.key(), pointWrites.get(index + 1).key())) {
+                continue;
+            }
+            while (deleteIndex < deletes.size()
+                    && Arrays.compareUnsigned(deletes.get(deleteIndex).range().start(), write.key()) <= 0) {
+                startedDeletes.add(deletes.get(deleteIndex++));
+            }
+            RangeDelete latestDelete = startedDeletes.peek();
+            while (latestDelete != null
+                    && Arrays.compareUnsigned(latestDelete.range().end(), write.key()) <= 0) {
+                startedDeletes.remove();
+                latestDelete = startedDeletes.peek();
+            }
+            if (latestDelete == null || latestDelete.order() < write.order()) {
+                survivors.add(write);
+            }
+        }
+        return survivors;
+    }
+
+    private List<RangeDelete> sortRangeDeletes() {
+        rangeDeletes.sort((left, right) ->
+                Arrays.compareUnsigned(left.range().start(), right.range().start()));
+        return rangeDeletes;
+    }
+}

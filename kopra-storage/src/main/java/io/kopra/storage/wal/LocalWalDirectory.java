@@ -1,0 +1,121 @@
+package io.kopra.storage.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.kopra.storage.DiskFullException;
+import io.kopra.storage.DurableFiles;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A WAL directory on the local file system. Threads that use it must not be interrupted, which closes a channel. */
+public final class LocalWalDirectory implements WalDirectory {
+    /** A failure to allocate counts as a full disk if less than this is free; file systems keep some blocks back. */
+    private static final long FULL_DISK_BYTES = 4 << 20;
+
+    private final Path path;
+    private final boolean usesDirectIo;
+
+    public LocalWalDirectory(Path path, boolean usesDirectIo) {
+        this.path = path;
+        this.usesDirectIo = usesDirectIo;
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        return DurableFiles.listNames(path);
+    }
+
+    @Override
+    public WalFile openFile(String name) throws IOException {
+        Path file = path.resolve(name);
+        try {
+            return new LocalWalFile(
+                    usesDirectIo
+                            ? FileChannel.open(file, CREATE, READ, WRITE, loadDirectOption())
+                            : FileChannel.open(file, CREATE, READ, WRITE));
+        } catch (IOException e) {
+            throw classifyAllocationFailure(e);
+        }
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Files.delete(path.resolve(name));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        DurableFiles.syncDirectory(path);
+    }
+
+    /** The JDK exports this option, but javac answers any direct use with a warning that cannot be suppressed. */
+    private static OpenOption loadDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Direct I/O needs the module jdk.unsupported", e);
+        }
+    }
+
+    /** Java reports ENOSPC only as localized text. */
+    private IOException classifyAllocationFailure(IOException failure) throws IOException {
+        return Files.getFileStore(path).getUsableSpace() < FULL_DISK_BYTES
+                ? new DiskFullException("No disk space for the WAL in " + path, failure)
+                : failure;
+    }
+
+    private final class LocalWalFile implements WalFile {
+        private final FileChannel channel;
+
+        LocalWalFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public long getSizeBytes() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void readBlocks(long offset, ByteBuffer target) throws IOException {
+            long endOffset = offset + target.remaining();
+            while (target.hasRemaining()) {
+                if (channel.read(target, endOffset - target.remaining()) < 0) {
+                    throw new EOFException("A WAL file in %s ends before offset %d".formatted(path, endOffset));
+                }
+            }
+        }
+
+        @Override
+        public void writeBlocks(long offset, ByteBuffer source) throws IOException {
+            long endOffset = offset + source.remaining();
+            try {
+                while (source.hasRemaining()) {
+                    channel.write(source, endOffset - source.remaining());
+                }
+            } catch (IOException e) {
+                throw endOffset > channel.size() ? classifyAllocationFailure(e) : e;
+            }
+        }
+
+        @Override
+        public void syncData() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.kopra.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.storage.wal.WalSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class DiskStorageTest {
+    static final StorageSettings SETTINGS = new StorageSettings(
+            StorageSettings.MIN_MEMORY_BYTES, 0, true, new WalSettings(64 << 10, 256 << 10, 1 << 20));
+
+    @TempDir
+    Path path;
+
+    private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    private final List<Long> replayedSequences = new ArrayList<>();
+    private DataDirectory directory;
+    private DiskStorage storage;
+    private long lastSequence;
+
+    @BeforeEach
+    void openDirectory() throws IOException {
+        directory = DataDirectory.open(path);
+        openStorage();
+    }
+
+    @AfterEach
+    void closeDirectory() throws IOException {
+        storage.close();
+        directory.close();
+    }
+
+    @Test
+    void replaysFromRedoSequenceAfterClose() throws Exception {
+        writeBatches(20, 100, 5);
+        storage.close();
+        openStorage();
+
+        assertThat(lastSequence).isEqualTo(20);
+        assertThat(replayedSequences)
+                .isEqualTo(LongStream.rangeClosed(16, 20).boxed().toList());
+        assertThat(readRow(3)).isEqualTo(TestBatches.createValue(3, 100));
+    }
+
+    @Test
+    void recoversBatchOf100MiB() throws Exception {
+        writeBatches(1, 100 << 20, 2);
+        writeBatches(1, 100, 2);
+        storage.close();
+        openStorage();
+
+        assertThat(replayedSequences).containsExactly(1L, 2L);
+        assertThat(readRow(1).equals(TestBatches.createValue(1, 100 << 20))).isTrue();
+    }
+
+    @Test
+    void flushesToBoundTheWal() throws Exception {
+        for (int round = 0; round < 10; round++) {
+            writeBatches(10, 20_000, 1);
+        }
+        while (storage.getStatistics().liveWalBytes() > SETTINGS.wal().maxWalBytes()) {
+            Thread.sleep(10);
+        }
+        StorageStatistics statistics = storage.getStatistics();
+        assertThat(statistics.walCounters().batchCount()).isEqualTo(100);
+        assertThat(statistics.walCounters().writtenBytes()).isGreaterThan(2_000_000);
+        assertThat(statistics.store().tableFileBytes()).isPositive();
+        assertThat(statistics.unwrittenBatchCount()).isZero();
+    }
+
+    @Test
+    void reportsCorruptRowFileAtReadAndStartsEmptyAfterSettingAside() throws Exception {
+        writeBatches(100, 10_000, 0);
+        storage.close();
+        Path rowFile = findLargestTableFile();
+        byte[] bytes = Files.readAllBytes(rowFile);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(rowFile, bytes);
+        openStorage();
+
+        assertThatThrownBy(() -> LongStream.rangeClosed(1, 100)
+                        .forEach(sequence ->
+                                assertThat(readRow(sequence)).isEqualTo(TestBatches.createValue(sequence, 10_000))))
+                .isInstanceOf(DataDamageException.class);
+        assertThat(fatalError.getNow(null)).isInstanceOf(DataDamageException.class);
+
+        storage.close();
+        directory.setDataAside("corrupt row file");
+        openStorage();
+        assertThat(lastSequence).isZero();
+        assertThat(readRow(1)).isNull();
+    }
+
+    @Test
+    void reportsMissingRowFileAtOpen() throws Exception {
+        writeBatches(10, 10_000, 0);
+        storage.close();
+        Files.delete(findLargestTableFile());
+        assertThatThrownBy(this::openStorage).isInstanceOf(DataDamageException.class);
+    }
+
+    @Test
+    void reportsMissingWal() throws Exception {
+        writeBatches(10, 100, 0);
+        storage.close();
+        DurableFiles.deleteTree(directory.createWalDirectory());
+        assertThatThrownBy(this::openStorage)
+                .isInstanceOf(DataDamageException.class)
+                .hasMessage("The WAL ends at batch 0, but the store has applied batch 10");
+    }
+
+    private void openStorage() throws IOException {
+        storage = DiskStorage.open(directory, SETTINGS, Runnable::run, fatalError::complete);
+        lastSequence = storage.replayWal((sequence, records) -> {
+            replayedSequences.add(sequence);
+            return TestBatches.replayBatch(sequence, records);
+        });
+    }
+
+    /** Waits until the batches are written. Recovery must replay the last {@code redoBatchCount} of them. */
+    private void writeBatches(int batchCount, int valueBytes, int redoBatchCount) throws InterruptedException {
+        CountDownLatch pendingCallbacks = new CountDownLatch(2 * batchCount);
+        for (int index = 0; index < batchCount; index++) {
+            lastSequence++;
+            storage.submitBatch(
+                    TestBatches.createBatch(lastSequence, valueBytes, Math.max(1, lastSequence + 1 - redoBatchCount)),
+                    pendingCallbacks::countDown,
+                    pendingCallbacks::countDown);
+        }
+        pendingCallbacks.await();
+    }
+
+    private ByteString readRow(long sequence) {
+        try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+            return snapshot.getValue(Table.ROWS, TestBatches.createKey(sequence));
+        }
+    }
+
+    private Path findLargestTableFile() throws IOException {
+        Path storePath = directory.createStoreDirectory();
+        return DurableFiles.listNames(storePath).stream()
+                .filter(name -> name.endsWith(".sst"))
+                .map(storePath::resolve)
+                .max(Comparator.comparingLong(file -> file.toFile().length()))
+                .orElseThrow();
+    }
+}

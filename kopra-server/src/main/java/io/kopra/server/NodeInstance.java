@@ -1,0 +1,209 @@
+package io.kopra.server;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.Node;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.environment.Environment;
+import io.kopra.server.config.NodeConfig;
+import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.SystemClock;
+import io.kopra.server.observe.NodeMonitor;
+import io.kopra.server.security.NodeTls;
+import io.kopra.server.service.AdminService;
+import io.kopra.server.service.KopraService;
+import io.kopra.server.service.RequestQueue;
+import io.kopra.server.service.RpcServer;
+import io.kopra.server.transport.PeerDialer;
+import io.kopra.server.transport.PeerNetwork;
+import io.kopra.server.transport.PeerService;
+import io.kopra.server.transport.TrafficCounters;
+import io.kopra.storage.DataDamageException;
+import io.kopra.storage.DiskStorage;
+import io.kopra.storage.StorageSettings;
+import io.kopra.storage.StorageStatistics;
+import io.kopra.storage.wal.WalSettings;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.logging.Logger;
+
+/**
+ * One {@link Node} with its storage, event loop and connections. After data loss the process replaces all of it, so no
+ * callback, frame or request of the old node can reach the new one.
+ */
+final class NodeInstance {
+    private static final Logger LOGGER = Logger.getLogger(NodeInstance.class.getName());
+
+    private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long STARTING_STATUS_INTERVAL_NANOS =
+            Duration.ofMillis(100).toNanos();
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
+    private final NodeResources resources;
+    private final NodeMonitor monitor;
+    private final TrafficCounters traffic = new TrafficCounters();
+    private final EventLoop loop;
+    private final PeerNetwork network;
+    private final DiskStorage storage;
+    private final Node node;
+    private final RequestQueue requests;
+    private final RpcServer rpcServer;
+    private long nextStatusNanos;
+
+    /**
+     * Recovers from the data directory and starts to serve.
+     *
+     * @param failureHandler called on any thread, maybe more than once, when the node can no longer run
+     * @throws DataDamageException if the data must be set aside
+     */
+    NodeInstance(NodeConfig config, NodeResources resources, Consumer<Throwable> failureHandler) throws IOException {
+        this.resources = resources;
+        monitor = resources.getMonitor();
+        loop = new EventLoop(config.protocol().iterationInterval(), failureHandler);
+        Consumer<Throwable> stoppingHandler = failure -> {
+            loop.requestStop();
+            failureHandler.accept(failure);
+        };
+        NodeTls tls = resources.getTls();
+        PeerDialer dialer = new PeerDialer(
+                tls == null ? null : tls.getClientContext(), config.network().dialAddresses());
+        network = new PeerNetwork(loop, resources.getIoThreads(), dialer, traffic);
+        storage = DiskStorage.open(
+                resources.getDataDirectory(),
+                createStorageSettings(config.storage()),
+                callback -> loop.submitEvent(Priority.STORAGE, callback),
+                stoppingHandler);
+        try {
+            node = new Node(createNodeSettings(config), createEnvironment(stoppingHandler), resources.getProcedures());
+            checkDataOwner(config);
+            publishShardMap();
+            requests = new RequestQueue(loop, node::submitCall, resources.getRequestMetrics());
+            rpcServer = new RpcServer(
+                    config.network().listenAddress(),
+                    tls == null ? null : tls.getServerContext(),
+                    resources.getIoThreads(),
+                    createServices());
+        } catch (IOException | RuntimeException e) {
+            storage.close();
+            throw e;
+        }
+        loop.start(this::finishIteration);
+    }
+
+    StorageStatistics getStorageStatistics() {
+        return storage.getStatistics();
+    }
+
+    /** Refuses new client requests and waits briefly for the running ones. */
+    void drainRequests() throws InterruptedException {
+        monitor.recordDraining();
+        loop.submitEvent(Priority.CONTROL, () -> rpcServer.setServing(false));
+        if (!requests.drainRequests(DRAIN_TIMEOUT)) {
+            LOGGER.warning("Stopping with requests that did not end within " + DRAIN_TIMEOUT);
+        }
+    }
+
+    void stop() throws IOException, InterruptedException {
+        if (!loop.stop()) {
+            LOGGER.warning("A job or procedure is still running while the node stops");
+        }
+        network.closeLinks();
+        rpcServer.stop();
+        storage.close();
+        monitor.publishStatus(NodeStatus.getDefaultInstance());
+    }
+
+    private Environment createEnvironment(Consumer<Throwable> failureHandler) {
+        return new Environment(
+                SystemClock.INSTANCE,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                storage,
+                network,
+                loop.getWorkers(),
+                reason -> failureHandler.accept(new DataDamageException(reason)));
+    }
+
+    private RpcServer.Services createServices() {
+        return new RpcServer.Services(
+                new KopraService(loop, requests, monitor::getShardMap),
+                new AdminService(loop, node, this::readStatusWithUsage),
+                new PeerService(
+                        loop, node::receiveFrame, () -> monitor.getShardMap().getClusterId(), traffic));
+    }
+
+    /** A node that ran on another node's directory would cast that node's votes a second time. */
+    private void checkDataOwner(NodeConfig config) throws IOException {
+        ShardMap shardMap = Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance());
+        int memberId = node.getStatus().getMemberId();
+        for (Member member : shardMap.getMembersList()) {
+            if (member.getMemberId() == memberId
+                    && !(member.getNodeName().equals(config.nodeName())
+                            && member.getAddress().equals(config.network().address()))) {
+                throw new IOException(
+                        "The data directory %s belongs to node %s at %s of cluster %s, not to node %s at %s"
+                                .formatted(
+                                        config.storage().dataDirectory(),
+                                        member.getNodeName(),
+                                        member.getAddress(),
+                                        shardMap.getClusterId(),
+                                        config.nodeName(),
+                                        config.network().address()));
+            }
+        }
+    }
+
+    private long finishIteration() {
+        long dueNanos = node.finishIteration();
+        publishShardMap();
+        long nowNanos = SystemClock.INSTANCE.getMonotonicNanos();
+        if (nowNanos >= nextStatusNanos) {
+            NodeStatus status = readStatus().build();
+            monitor.publishStatus(status);
+            rpcServer.setServing(monitor.isReady());
+            nextStatusNanos = nowNanos
+                    + (status.getState() == NodeState.RUNNING ? STATUS_INTERVAL_NANOS : STARTING_STATUS_INTERVAL_NANOS);
+        }
+        return Math.min(dueNanos, nextStatusNanos);
+    }
+
+    private void publishShardMap() {
+        monitor.publishShardMap(Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance()));
+    }
+
+    private NodeStatus.Builder readStatus() {
+        return node.getStatus().toBuilder()
+                .putAllCounters(traffic.getTotals())
+                .putCounters("loop_iterations", loop.getIterationCount())
+                .putCounters("loop_delays", loop.getDelayCount());
+    }
+
+    /** Metrics leave these out: the JVM's own meters have them, and the heap sizes are not totals. */
+    private NodeStatus readStatusWithUsage() {
+        return readStatus()
+                .setCpuTimeNanos(resources.getUsage().getCpuNanos())
+                .putCounters("heap_used_bytes", resources.getUsage().getHeapUsedBytes())
+                .putCounters("heap_after_gc_bytes", resources.getUsage().getHeapAfterCollectionBytes())
+                .build();
+    }
+
+    private static NodeSettings createNodeSettings(NodeConfig config) {
+        return new NodeSettings(
+                config.nodeName(),
+                config.network().address(),
+                config.protocol().timing(),
+                NodeSettings.Capacity.computeForHeap(Runtime.getRuntime().maxMemory()),
+                config.protocol().readPolicy());
+    }
+
+    private static StorageSettings createStorageSettings(NodeConfig.StorageConfig config) {
+        return new StorageSettings(
+                config.memoryBytes(), config.diskReserveBytes(), config.usesDirectIo(), WalSettings.DEFAULT);
+    }
+}

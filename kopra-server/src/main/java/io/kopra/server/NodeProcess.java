@@ -1,0 +1,51 @@
+package io.kopra.server;
+
+import io.kopra.server.config.NodeConfig;
+import io.kopra.server.observe.LogFormatter;
+import java.io.IOException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+
+/** Runs a node as the only job of its JVM. */
+public final class NodeProcess {
+    private static final Logger LOGGER = LogFormatter.SHUTDOWN_LOGGER;
+
+    /** EX_SOFTWARE of sysexits.h. */
+    static final int FATAL_ERROR_STATUS = 70;
+
+    private NodeProcess() {}
+
+    /**
+     * Runs the node until SIGTERM or SIGINT, which stop it cleanly and end the JVM with status 0.
+     *
+     * @throws IOException with a one-line message, if the node cannot start
+     */
+    public static void run(NodeConfig config) throws IOException, InterruptedException {
+        LogFormatter.installHandler(config.nodeName());
+        NodeServer server = NodeServer.start(config);
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
+        server.awaitTermination();
+    }
+
+    /** Stops at once, with no shutdown hook: after a failed sync or a violated invariant, nothing more may be written. */
+    static void haltProcess(Throwable failure) {
+        try {
+            String threadName = Thread.currentThread().getName();
+            LOGGER.log(Level.SEVERE, "Halting after a fatal error on thread " + threadName + ": " + failure, failure);
+        } finally {
+            Runtime.getRuntime().halt(FATAL_ERROR_STATUS);
+        }
+    }
+
+    private static void stopProcess(NodeServer server) {
+        try {
+            server.close();
+            LOGGER.info("The node has stopped");
+        } catch (IOException | RuntimeException e) {
+            haltProcess(e);
+        }
+        // The JVM would report the signal as status 143, which service managers count as a failure.
+        Runtime.getRuntime().halt(0);
+    }
+}

@@ -1,0 +1,91 @@
+package io.kopra.server;
+
+import com.google.common.io.Closer;
+import io.kopra.api.Procedure;
+import io.kopra.client.config.TlsFiles;
+import io.kopra.server.config.NodeConfig;
+import io.kopra.server.observe.HttpEndpoint;
+import io.kopra.server.observe.NodeMetrics;
+import io.kopra.server.observe.NodeMonitor;
+import io.kopra.server.observe.ProcessUsage;
+import io.kopra.server.observe.RequestMetrics;
+import io.kopra.server.security.NodeTls;
+import io.kopra.server.transport.IoThreads;
+import io.kopra.storage.DataDirectory;
+import io.kopra.storage.StorageStatistics;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What a node holds for the life of its process, across {@link NodeInstance}s. */
+final class NodeResources implements Closeable {
+    private final Closer closer = Closer.create();
+    private final NodeMonitor monitor = new NodeMonitor();
+    private final ProcessUsage usage = new ProcessUsage();
+    private final @Nullable NodeTls tls;
+    private final Map<String, Procedure> procedures;
+    private final DataDirectory dataDirectory;
+    private final IoThreads ioThreads;
+    private final RequestMetrics requestMetrics;
+
+    NodeResources(NodeConfig config, Supplier<Optional<StorageStatistics>> storageStatistics) throws IOException {
+        TlsFiles tlsFiles = config.network().tls();
+        tls = tlsFiles == null ? null : new NodeTls(tlsFiles);
+        procedures = Procedures.loadProcedures(config.procedureJars());
+        dataDirectory = closer.register(DataDirectory.open(config.storage().dataDirectory()));
+        try {
+            String metricsAddress = config.network().metricsAddress();
+            if (metricsAddress == null) {
+                requestMetrics = new RequestMetrics(new CompositeMeterRegistry());
+            } else {
+                NodeMetrics metrics = new NodeMetrics(monitor, storageStatistics, tls);
+                closer.register(metrics::close);
+                closer.register(new HttpEndpoint(metricsAddress, monitor, metrics::scrapeMetrics)::close);
+                requestMetrics = metrics.createRequestMetrics();
+            }
+            ioThreads = new IoThreads(config.network().ioThreadCount());
+            closer.register(ioThreads::close);
+        } catch (IOException | RuntimeException e) {
+            closer.close();
+            throw e;
+        }
+    }
+
+    NodeMonitor getMonitor() {
+        return monitor;
+    }
+
+    ProcessUsage getUsage() {
+        return usage;
+    }
+
+    @Nullable
+    NodeTls getTls() {
+        return tls;
+    }
+
+    Map<String, Procedure> getProcedures() {
+        return procedures;
+    }
+
+    DataDirectory getDataDirectory() {
+        return dataDirectory;
+    }
+
+    IoThreads getIoThreads() {
+        return ioThreads;
+    }
+
+    RequestMetrics getRequestMetrics() {
+        return requestMetrics;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+}

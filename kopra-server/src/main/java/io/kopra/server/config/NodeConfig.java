@@ -1,0 +1,169 @@
+package io.kopra.server.config;
+
+import com.google.common.collect.ImmutableMap;
+import io.kopra.client.config.Addresses;
+import io.kopra.client.config.TlsFiles;
+import io.kopra.core.NodeSettings.ReadPolicy;
+import io.kopra.core.NodeSettings.Timing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The configuration of one node process. docs/configuration.md describes its file. */
+public record NodeConfig(
+        String nodeName,
+        NetworkConfig network,
+        StorageConfig storage,
+        List<Path> procedureJars,
+        ProtocolConfig protocol) {
+
+    /**
+     * The node's ports and connections.
+     *
+     * @param address where peers and clients reach the node, as the shard map names it
+     * @param tls null for plaintext with no authentication
+     * @param dialAddresses the address to connect to instead of a peer's own, for NAT and proxies
+     * @param metricsAddress null for no HTTP endpoint
+     */
+    public record NetworkConfig(
+            String address,
+            String listenAddress,
+            @Nullable TlsFiles tls,
+            Map<String, String> dialAddresses,
+            @Nullable String metricsAddress,
+            int ioThreadCount) {}
+
+    /** {@code memoryBytes} bounds the store's caches and write buffers, which are outside the heap. */
+    public record StorageConfig(Path dataDirectory, long memoryBytes, long diskReserveBytes, boolean usesDirectIo) {}
+
+    /** {@code iterationInterval} is the time between event loop iterations under load. */
+    public record ProtocolConfig(Timing timing, ReadPolicy readPolicy, Duration iterationInterval) {}
+
+    /** Throws {@link io.kopra.client.config.ConfigException} if the file is unreadable or invalid. */
+    public static NodeConfig load(Path file) {
+        return NodeConfigFile.readConfig(file);
+    }
+
+    public void writeFile(Path file) throws IOException {
+        NodeConfigFile.writeConfig(file, this);
+    }
+
+    /** Returns a builder with the defaults. The node is insecure unless {@link Builder#setTls} is called. */
+    public static Builder newBuilder(String nodeName, String address, Path dataDirectory) {
+        return new Builder(nodeName, address, dataDirectory);
+    }
+
+    public Builder toBuilder() {
+        return newBuilder(nodeName, network.address(), storage.dataDirectory())
+                .setListenAddress(network.listenAddress())
+                .setTls(network.tls())
+                .setDialAddresses(network.dialAddresses())
+                .setMetricsAddress(network.metricsAddress())
+                .setIoThreadCount(network.ioThreadCount())
+                .setStorageMemoryBytes(storage.memoryBytes())
+                .setDiskReserveBytes(storage.diskReserveBytes())
+                .setUsesDirectIo(storage.usesDirectIo())
+                .setProcedureJars(procedureJars)
+                .setTiming(protocol.timing())
+                .setReadPolicy(protocol.readPolicy())
+                .setIterationInterval(protocol.iterationInterval());
+    }
+
+    /** Builds a {@link NodeConfig}. */
+    public static final class Builder {
+        private final String nodeName;
+        private final String address;
+        private final Path dataDirectory;
+        private String listenAddress;
+        private @Nullable TlsFiles tls;
+        private Map<String, String> dialAddresses = Map.of();
+        private @Nullable String metricsAddress;
+        private int ioThreadCount = 1;
+        private long storageMemoryBytes = 256L << 20;
+        private long diskReserveBytes = 1L << 30;
+        private boolean usesDirectIo = true;
+        private List<Path> procedureJars = List.of();
+        private Timing timing = Timing.DEFAULT;
+        private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;
+        private Duration iterationInterval = Duration.ofMillis(2);
+
+        private Builder(String nodeName, String address, Path dataDirectory) {
+            this.nodeName = nodeName;
+            this.address = address;
+            this.dataDirectory = dataDirectory;
+            this.listenAddress = "127.0.0.1:" + Addresses.parseAddress(address).getPort();
+        }
+
+        public Builder setListenAddress(String listenAddress) {
+            this.listenAddress = listenAddress;
+            return this;
+        }
+
+        public Builder setTls(@Nullable TlsFiles tls) {
+            this.tls = tls;
+            return this;
+        }
+
+        public Builder setDialAddresses(Map<String, String> dialAddresses) {
+            this.dialAddresses = ImmutableMap.copyOf(dialAddresses);
+            return this;
+        }
+
+        public Builder setMetricsAddress(@Nullable String metricsAddress) {
+            this.metricsAddress = metricsAddress;
+            return this;
+        }
+
+        public Builder setIoThreadCount(int ioThreadCount) {
+            this.ioThreadCount = ioThreadCount;
+            return this;
+        }
+
+        public Builder setStorageMemoryBytes(long storageMemoryBytes) {
+            this.storageMemoryBytes = storageMemoryBytes;
+            return this;
+        }
+
+        public Builder setDiskReserveBytes(long diskReserveBytes) {
+            this.diskReserveBytes = diskReserveBytes;
+            return this;
+        }
+
+        public Builder setUsesDirectIo(boolean usesDirectIo) {
+            this.usesDirectIo = usesDirectIo;
+            return this;
+        }
+
+        public Builder setProcedureJars(List<Path> procedureJars) {
+            this.procedureJars = List.copyOf(procedureJars);
+            return this;
+        }
+
+        public Builder setTiming(Timing timing) {
+            this.timing = timing;
+            return this;
+        }
+
+        public Builder setReadPolicy(ReadPolicy readPolicy) {
+            this.readPolicy = readPolicy;
+            return this;
+        }
+
+        public Builder setIterationInterval(Duration iterationInterval) {
+            this.iterationInterval = iterationInterval;
+            return this;
+        }
+
+        public NodeConfig build() {
+            return new NodeConfig(
+                    nodeName,
+                    new NetworkConfig(address, listenAddress, tls, dialAddresses, metricsAddress, ioThreadCount),
+                    new StorageConfig(dataDirectory, storageMemoryBytes, diskReserveBytes, usesDirectIo),
+                    procedureJars,
+                    new ProtocolConfig(timing, readPolicy, iterationInterval));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.kopra.server.loop;
+
+/**
+ * Decides when the next iteration may start. Each iteration costs socket writes, an fsync and thread wake-ups however
+ * little it carries, so their rate is limited by a token bucket: a short burst runs with no delay, and a sustained load
+ * runs one iteration per interval (journal/event-loop.md).
+ */
+final class Pacer {
+    /** Covers the iterations of two or three writes that arrive together at an idle node. */
+    static final int BURST_ITERATIONS = 16;
+
+    private final long intervalNanos;
+
+    /** The time at which the bucket is full again. */
+    private long refilledNanos;
+
+    Pacer(long intervalNanos) {
+        this.intervalNanos = intervalNanos;
+    }
+
+    /** Takes a token for an iteration that started at {@code startNanos}, and returns when the next may start. */
+    long recordIteration(long startNanos) {
+        long burstNanos = BURST_ITERATIONS * intervalNanos;
+        refilledNanos = Math.min(Math.max(refilledNanos, startNanos) + intervalNanos, startNanos + burstNanos);
+        return refilledNanos - burstNanos + intervalNanos;
+    }
+
+    /**
+     * Reports how many events arrived during a delay. One event is no batch: its sender waits for each response before
+     * it sends again, so delays only slow it down.
+     */
+    void recordDelay(int eventCount) {
+        if (eventCount <= 1) {
+            refilledNanos = 0;
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.kopra.server.security;
+
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.grpc.util.AdvancedTlsX509TrustManager;
+import io.kopra.client.config.TlsFiles;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/** A node's TLS 1.3 contexts. New connections use the files as {@link #reloadFiles} last found them valid. */
+public final class NodeTls {
+    private static final Logger LOGGER = Logger.getLogger(NodeTls.class.getName());
+
+    private final TlsFiles files;
+    private final AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
+    private final AdvancedTlsX509TrustManager trustManager = createTrustManager();
+    private final SslContext serverContext;
+    private final SslContext clientContext;
+
+    private List<X509Certificate> loadedCertificates = List.of();
+    private @Nullable String lastReloadError;
+    private volatile Instant expiry = Instant.EPOCH;
+
+    /** Throws if a file is missing or the certificate is not a valid node certificate of the authority. */
+    public NodeTls(TlsFiles files) throws IOException {
+        this.files = files;
+        loadFilesIfChanged();
+        serverContext = buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE));
+        clientContext = buildContext(SslContextBuilder.forClient().keyManager(keyManager));
+    }
+
+    public SslContext getServerContext() {
+        return serverContext;
+    }
+
+    public SslContext getClientContext() {
+        return clientContext;
+    }
+
+    /** Returns when the node's certificate expires. */
+    public Instant getExpiry() {
+        return expiry;
+    }
+
+    /** Adopts changed files. Invalid ones, as in the middle of a replacement, leave the previous ones in use. */
+    public synchronized void reloadFiles() {
+        try {
+            if (loadFilesIfChanged()) {
+                LOGGER.info("Reloaded " + files.certificate() + ", which expires at " + expiry);
+            }
+            lastReloadError = null;
+        } catch (IOException e) {
+            if (!Objects.equals(e.getMessage(), lastReloadError)) {
+                lastReloadError = e.getMessage();
+                LOGGER.warning("Keeping the previous certificates: " + lastReloadError);
+            }
+        }
+    }
+
+    private boolean loadFilesIfChanged() throws IOException {
+        X509Certificate[] authorities = PemFiles.readCertificates(files.ca());
+        X509Certificate[] chain = PemFiles.readCertificates(files.certificate());
+        List<X509Certificate> certificates =
+                Stream.concat(Stream.of(authorities), Stream.of(chain)).toList();
+        if (certificates.equals(loadedCertificates)) {
+            return false;
+        }
+        PrivateKey key = PemFiles.readPrivateKey(files.key());
+        try {
+            verifyCertificate(authorities, chain, key);
+            trustManager.updateTrustCredentials(authorities);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("Certificate " + files.certificate() + " is unusable: " + e.getMessage(), e);
+        }
+        keyManager.updateIdentityCredentials(chain, key);
+        loadedCertificates = certificates;
+        expiry = chain[0].getNotAfter().toInstant();
+        return true;
+    }
+
+    private void verifyCertificate(X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key)
+            throws GeneralSecurityException, IOException {
+        Identity identity = Identity.readFromCertificate(chain[0]);
+        if (identity.role() != Identity.Role.NODE) {
+            throw new CertificateException("it has role " + identity.role() + ", expected NODE");
+        }
+        Instant notAfter = chain[0].getNotAfter().toInstant();
+        if (notAfter.isBefore(Instant.now())) {
+            throw new CertificateException("it expired at " + notAfter);
+        }
+        verifyChain(authorities, chain);
+        Signature signature =
+                Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+        signature.initSign(key);
+        byte[] signatureBytes = signature.sign();
+        signature.initVerify(chain[0].getPublicKey());
+        if (!signature.verify(signatureBytes)) {
+            throw new CertificateException("it does not match the key in " + files.key());
+        }
+    }
+
+    private void verifyChain(X509Certificate[] authorities, X509Certificate[] chain)
+            throws GeneralSecurityException, IOException {
+        KeyStore anchors = KeyStore.getInstance("JKS");
+        anchors.load(null, null);
+        for (int index = 0; index < authorities.length; index++) {
+            anchors.setCertificateEntry("authority-" + index, authorities[index]);
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+        factory.init(anchors);
+        try {
+            ((X509TrustManager) factory.getTrustManagers()[0]).checkClientTrusted(chain, "UNKNOWN");
+        } catch (CertificateException e) {
+            throw new CertificateException(files.ca() + " does not verify it: " + e.getMessage(), e);
+        }
+    }
+
+    private SslContext buildContext(SslContextBuilder builder) throws SSLException {
+        return GrpcSslContexts.configure(builder, SslProvider.OPENSSL)
+                .trustManager(trustManager)
+                .protocols("TLSv1.3")
+                .build();
+    }
+
+    private static AdvancedTlsX509TrustManager createTrustManager() {
+        try {
+            return AdvancedTlsX509TrustManager.newBuilder()
+                    .setVerification(AdvancedTlsX509TrustManager.Verification.CERTIFICATE_AND_HOST_NAME_VERIFICATION)
+                    .build();
+        } catch (CertificateException e) {
+            throw new IllegalStateException("The JDK cannot create a trust manager", e);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.kopra.server.security;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.grpc.util.CertificateUtils;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+
+/** Reads and writes certificates and PKCS #8 keys. Every exception names the file. */
+final class PemFiles {
+    private static final int LINE_LENGTH = 64;
+
+    private PemFiles() {}
+
+    /** Returns at least one certificate. */
+    static X509Certificate[] readCertificates(Path file) throws IOException {
+        try (InputStream input = openFile(file, "Certificate")) {
+            X509Certificate[] certificates = CertificateUtils.getX509Certificates(input);
+            if (certificates.length == 0) {
+                throw new IOException("Certificate file " + file + " is empty");
+            }
+            return certificates;
+        } catch (GeneralSecurityException e) {
+            throw new IOException("Certificate file " + file + " is not a PEM certificate: " + e.getMessage(), e);
+        }
+    }
+
+    static PrivateKey readPrivateKey(Path file) throws IOException {
+        try (InputStream input = openFile(file, "Key")) {
+            return CertificateUtils.getPrivateKey(input);
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException("Key file " + file + " is not an unencrypted PKCS #8 key: " + e.getMessage(), e);
+        }
+    }
+
+    static void writeCertificate(Path file, byte[] encodedCertificate) throws IOException {
+        writeAtomically(file, "CERTIFICATE", encodedCertificate, "rw-r--r--");
+    }
+
+    static void writePrivateKey(Path file, PrivateKey key) throws IOException {
+        writeAtomically(file, "PRIVATE KEY", key.getEncoded(), "rw-------");
+    }
+
+    private static InputStream openFile(Path file, String description) throws IOException {
+        try {
+            return Files.newInputStream(file);
+        } catch (NoSuchFileException e) {
+            throw new IOException(description + " file " + file + " does not exist", e);
+        }
+    }
+
+    /** A node that reloads the file never sees a part of it, and a key is never readable by others. */
+    private static void writeAtomically(Path file, String label, byte[] content, String permissions)
+            throws IOException {
+        String base64 = Base64.getMimeEncoder(LINE_LENGTH, new byte[] {'\n'}).encodeToString(content);
+        String pem = "-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n";
+        Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+        Path temporaryFile = Files.createTempFile(
+                directory,
+                file.getFileName().toString(),
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+        Files.writeString(temporaryFile, pem, US_ASCII, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,94 @@
+package io.kopra.server.service;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.GetStatusRequest;
+import io.kopra.api.proto.InitializeResponse;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.Node;
+import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Priority;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The operator API. */
+public final class AdminService extends AdminGrpc.AdminImplBase {
+    private static final int MAX_QUEUED_CALLS = 4096;
+
+    private final EventLoop loop;
+    private final Node node;
+    private final Supplier<NodeStatus> statusReader;
+    private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
+
+    /** {@code statusReader} is called on the event loop. */
+    public AdminService(EventLoop loop, Node node, Supplier<NodeStatus> statusReader) {
+        this.loop = loop;
+        this.node = node;
+        this.statusReader = statusReader;
+    }
+
+    @Override
+    public void initialize(ShardMap shardMap, StreamObserver<InitializeResponse> responses) {
+        runOnLoop(Priority.CONTROL, responses, onResult -> {
+            try {
+                node.initialize(shardMap, () -> onResult.accept(InitializeResponse.getDefaultInstance()));
+            } catch (IllegalStateException e) {
+                sendError(responses, Status.FAILED_PRECONDITION, e.getMessage());
+            } catch (IllegalArgumentException e) {
+                sendError(responses, Status.INVALID_ARGUMENT, e.getMessage());
+            }
+        });
+    }
+
+    @Override
+    public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {
+        runOnLoop(Priority.CONTROL, responses, onResult -> onResult.accept(statusReader.get()));
+    }
+
+    @Override
+    public void describeReplica(DescribeReplicaRequest request, StreamObserver<ReplicaStatus> responses) {
+        runOnLoop(
+                Priority.CLIENT,
+                responses,
+                onResult -> node.describeReplica(request.getGroupId(), request.getIncludesChecksum(), onResult));
+    }
+
+    @Override
+    public void listGroups(ListGroupsRequest request, StreamObserver<ListGroupsResponse> responses) {
+        runOnLoop(Priority.CLIENT, responses, onResult -> node.listGroups(request, onResult));
+    }
+
+    private <T> void runOnLoop(Priority priority, StreamObserver<T> responses, Consumer<Consumer<T>> operation) {
+        if (!queuePermits.tryAcquire()) {
+            sendError(responses, Status.RESOURCE_EXHAUSTED, MAX_QUEUED_CALLS + " admin calls are already queued");
+            return;
+        }
+        // With a handler, a response to a cancelled call is discarded. Without one, it throws on the event loop.
+        ((ServerCallStreamObserver<T>) responses).setOnCancelHandler(() -> {});
+        loop.submitEvent(priority, () -> {
+            queuePermits.release();
+            try {
+                operation.accept(result -> {
+                    responses.onNext(result);
+                    responses.onCompleted();
+                });
+            } catch (KopraException e) {
+                sendError(responses, Status.INVALID_ARGUMENT, e.getMessage());
+            }
+        });
+    }
+
+    private static void sendError(StreamObserver<?> responses, Status status, @Nullable String message) {
+        responses.onError(status.withDescription(message).asException());
+    }
+}

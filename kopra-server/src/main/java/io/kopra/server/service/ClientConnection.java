@@ -1,0 +1,62 @@
+package io.kopra.server.service;
+
+import io.grpc.Attributes;
+import io.grpc.ServerCall;
+import io.grpc.ServerTransportFilter;
+import io.kopra.server.transport.IoThreads;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Counts the response bytes that wait for one connection's client to read them. Only the connection's I/O thread calls
+ * its methods, except {@link #runOnIoThread}.
+ */
+final class ClientConnection {
+    static final long MAX_UNSENT_BYTES = 32 << 20;
+
+    /** Above this, over all connections, only those whose client keeps up get large responses. */
+    private static final long MAX_TOTAL_UNSENT_BYTES = 128 << 20;
+
+    private static final long KEEPING_UP_BYTES = 256 << 10;
+    private static final Attributes.Key<ClientConnection> KEY = Attributes.Key.create("kopra-connection");
+
+    private final Executor ioThread;
+    private final AtomicLong totalUnsentBytes;
+    private long unsentBytes;
+
+    private ClientConnection(Executor ioThread, AtomicLong totalUnsentBytes) {
+        this.ioThread = ioThread;
+        this.totalUnsentBytes = totalUnsentBytes;
+    }
+
+    /** Returns a filter that attaches an instance to each connection of a server. */
+    static ServerTransportFilter createFilter(IoThreads ioThreads, AtomicLong totalUnsentBytes) {
+        return new ServerTransportFilter() {
+            @Override
+            public Attributes transportReady(Attributes attributes) {
+                return attributes.toBuilder()
+                        .set(KEY, new ClientConnection(ioThreads.getCurrentThread(), totalUnsentBytes))
+                        .build();
+            }
+        };
+    }
+
+    static ClientConnection getConnection(ServerCall<?, ?> call) {
+        return Objects.requireNonNull(call.getAttributes().get(KEY));
+    }
+
+    void runOnIoThread(Runnable task) {
+        ioThread.execute(task);
+    }
+
+    boolean hasRoom() {
+        return unsentBytes < KEEPING_UP_BYTES
+                || (unsentBytes < MAX_UNSENT_BYTES && totalUnsentBytes.get() < MAX_TOTAL_UNSENT_BYTES);
+    }
+
+    void addUnsentBytes(long byteCount) {
+        unsentBytes += byteCount;
+        totalUnsentBytes.addAndGet(byteCount);
+    }
+}

@@ -1,0 +1,169 @@
+package io.kopra.server.service;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
+import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Priority;
+import io.kopra.server.observe.RequestMetrics;
+import io.kopra.server.security.Identity;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Admission control for client requests, between the I/O threads and the event loop. */
+public final class RequestQueue {
+    /** About 12,000 small requests, which the event loop takes in well under a second. */
+    static final long MAX_QUEUED_BYTES = 16 << 20;
+
+    /** A larger batch is several events, so that it cannot delay control traffic. */
+    private static final int MAX_CALLS_PER_EVENT = 128;
+
+    private static final RequestError QUEUE_FULL = KopraException.createError(
+            ErrorCode.OVERLOADED, "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
+    private static final RequestError STOPPING =
+            KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");
+
+    private final EventLoop loop;
+    private final BiConsumer<Call, Consumer<Response>> callHandler;
+    private final RequestMetrics metrics;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile boolean isDraining;
+
+    /** These two belong to the event loop. Watches are not counted: they have no end to wait for. */
+    private int runningCallCount;
+
+    private @Nullable CountDownLatch drainedLatch;
+
+    /** {@code callHandler} runs on the event loop, and responds exactly once, on the event loop. */
+    public RequestQueue(EventLoop loop, BiConsumer<Call, Consumer<Response>> callHandler, RequestMetrics metrics) {
+        this.loop = loop;
+        this.callHandler = callHandler;
+        this.metrics = metrics;
+    }
+
+    /** Refuses new requests, and waits up to {@code timeout} for the admitted ones. Returns whether all ended. */
+    public boolean drainRequests(Duration timeout) throws InterruptedException {
+        isDraining = true;
+        CountDownLatch latch = new CountDownLatch(1);
+        loop.submitEvent(Priority.CLIENT, () -> {
+            drainedLatch = latch;
+            signalIfDrained();
+        });
+        return latch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns a collector for the requests of one message. {@code onResponse} runs on the event loop. */
+    Submission createSubmission(Identity identity, Consumer<Response> onResponse) {
+        return new Submission(identity, onResponse);
+    }
+
+    private void signalIfDrained() {
+        CountDownLatch latch = drainedLatch;
+        if (latch != null && runningCallCount == 0) {
+            // Two steps, so that the responses of this iteration reach their I/O threads first.
+            loop.runAfterIteration(() -> loop.runAfterIteration(latch::countDown));
+        }
+    }
+
+    /** Used by one I/O thread, which ends with {@link #flush}. */
+    final class Submission {
+        private final Identity identity;
+        private final Consumer<Response> onResponse;
+        private final long arrivalNanos = System.nanoTime();
+        private List<Call> calls = new ArrayList<>();
+        private long callBytes;
+
+        private Submission(Identity identity, Consumer<Response> onResponse) {
+            this.identity = identity;
+            this.onResponse = onResponse;
+        }
+
+        /** Decodes and admits a request. Returns null, or the response if it is refused. */
+        @Nullable
+        Response addEncodedRequest(RequestDecoder decoder) {
+            try {
+                long heapBytes = decoder.measureHeapBytes();
+                RequestError refusal = checkAdmission();
+                if (refusal != null) {
+                    return createRefusal(decoder.getRequestId(), refusal);
+                }
+                addCall(decoder.decodeRequest(), heapBytes);
+                return null;
+            } catch (KopraException e) {
+                return createRefusal(decoder.getRequestId(), e.getError());
+            }
+        }
+
+        /** Admits the next request of a watch stream, which has only one at a time and so needs no queue limit. */
+        @Nullable
+        Response addWatchRequest(Request request) {
+            if (isDraining) {
+                return createRefusal(request.getRequestId(), STOPPING);
+            }
+            addCall(request, 0);
+            return null;
+        }
+
+        Response createRefusal(long requestId, RequestError error) {
+            metrics.recordError(error.getCode());
+            return Response.newBuilder().setRequestId(requestId).setError(error).build();
+        }
+
+        void flush() {
+            if (calls.isEmpty()) {
+                return;
+            }
+            List<Call> eventCalls = calls;
+            long eventBytes = callBytes;
+            calls = new ArrayList<>();
+            callBytes = 0;
+            queuedBytes.addAndGet(eventBytes);
+            loop.submitEvent(Priority.CLIENT, () -> {
+                eventCalls.forEach(this::runCall);
+                queuedBytes.addAndGet(-eventBytes);
+            });
+        }
+
+        /** A request of any size is admitted while the queue is below its limit. */
+        private @Nullable RequestError checkAdmission() {
+            if (isDraining) {
+                return STOPPING;
+            }
+            return queuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
+        }
+
+        private void addCall(Request request, long heapBytes) {
+            calls.add(Call.newBuilder()
+                    .setRequest(request)
+                    .setGroupPrefix(identity.groupPrefix())
+                    .setIsPrivileged(identity.hasRole(Identity.Role.ADMIN))
+                    .build());
+            callBytes += heapBytes;
+            if (calls.size() == MAX_CALLS_PER_EVENT) {
+                flush();
+            }
+        }
+
+        private void runCall(Call call) {
+            Request.OperationCase operation = call.getRequest().getOperationCase();
+            int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
+            runningCallCount += runningCount;
+            callHandler.accept(call, response -> {
+                metrics.recordResponse(operation, response, arrivalNanos);
+                onResponse.accept(response);
+                runningCallCount -= runningCount;
+                signalIfDrained();
+            });
+        }
+    }
+}

@@ -39,8 +39,8 @@ final class NodeEndpoint implements BatchStream.Listener {
     private boolean isTickScheduled;
     private int silentTickCount;
     private int bulkIdleTickCount;
-    private boolean isProbeOutstanding;
-    private long probeSentNanos;
+    private boolean hasAnswered;
+    private long connectedNanos;
     private long roundTripNanos = Long.MAX_VALUE;
 
     NodeEndpoint(String address, ChannelFactory channels, ClientOptions options, Listener listener) {
@@ -56,7 +56,7 @@ final class NodeEndpoint implements BatchStream.Listener {
         return suspicionCause;
     }
 
-    /** Returns the shortest round trip of a probe, or {@code Long.MAX_VALUE} before the first. */
+    /** Returns the shortest round trip of a connection's first probe, or {@code Long.MAX_VALUE} before the first. */
     long getRoundTripNanos() {
         return roundTripNanos;
     }
@@ -92,7 +92,8 @@ final class NodeEndpoint implements BatchStream.Listener {
     public void handleConnected(BatchStream stream) {
         if (stream.equals(mainStream)) {
             silentTickCount = 0;
-            sendProbe(stream);
+            connectedNanos = System.nanoTime();
+            stream.sendProbe();
         }
     }
 
@@ -100,9 +101,9 @@ final class NodeEndpoint implements BatchStream.Listener {
     public void handleBatch(BatchStream stream, long shardMapVersion) {
         if (stream.equals(mainStream)) {
             suspicionCause = null;
-            if (isProbeOutstanding) {
-                isProbeOutstanding = false;
-                roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - probeSentNanos);
+            if (!hasAnswered) {
+                hasAnswered = true;
+                roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - connectedNanos);
             }
             listener.handleShardMapVersion(stream.getChannel(), shardMapVersion);
         }
@@ -117,9 +118,12 @@ final class NodeEndpoint implements BatchStream.Listener {
     public void handleClosed(BatchStream stream, String cause) {
         if (stream.equals(mainStream)) {
             mainStream = null;
-            isProbeOutstanding = false;
-            suspicionCause = cause;
-            reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+            // The end of an idle connection says little about the node at its next use.
+            if (isAwaitingNode(stream)) {
+                suspicionCause = cause;
+                reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+            }
+            hasAnswered = false;
             closeBulkStream("the main connection failed");
         } else if (stream.equals(bulkStream)) {
             bulkStream = null;
@@ -146,12 +150,6 @@ final class NodeEndpoint implements BatchStream.Listener {
         }
     }
 
-    private void sendProbe(BatchStream stream) {
-        isProbeOutstanding = true;
-        probeSentNanos = System.nanoTime();
-        stream.sendProbe();
-    }
-
     @SuppressWarnings("FutureReturnValueIgnored") // A tick is never cancelled.
     private void scheduleTick() {
         if (!isTickScheduled) {
@@ -160,7 +158,7 @@ final class NodeEndpoint implements BatchStream.Listener {
         }
     }
 
-    /** Ticks stop while the node owes nothing. */
+    /** Ticks stop while nothing is outstanding. */
     private void runTick() {
         isTickScheduled = false;
         BatchStream stream = mainStream;
@@ -177,7 +175,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             closeBulkStream("idle");
         }
         silentTickCount = stream.pollReceivedBytes() ? 0 : silentTickCount + 1;
-        if (stream.isConnected() && !isProbeOutstanding && !stream.hasOperations() && bulkStream == null) {
+        if (!isAwaitingNode(stream)) {
             silentTickCount = 0;
             return;
         }
@@ -185,12 +183,16 @@ final class NodeEndpoint implements BatchStream.Listener {
         scheduleTick();
     }
 
+    private boolean isAwaitingNode(BatchStream stream) {
+        return !hasAnswered || stream.hasOperations() || bulkStream != null;
+    }
+
     private void checkSilence(BatchStream stream) {
         if (stream.isConnected()) {
             if (silentTickCount >= SILENCE_TICKS) {
                 stream.close("no answer for " + SILENCE_TICKS * TICK_MILLIS + " ms");
             } else if (silentTickCount == PROBE_TICKS) {
-                sendProbe(stream);
+                stream.sendProbe();
             }
         } else if (silentTickCount >= SLOW_CONNECT_TICKS) {
             String cause = "no connection after " + silentTickCount * TICK_MILLIS + " ms";

@@ -1,0 +1,50 @@
+package io.kopra.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
+
+class BufferedTransactionTest {
+    private static final ByteString LARGEST_VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+    private static final Key KEY = Key.fromElements("count");
+
+    private final BufferedTransaction transaction = new BufferedTransaction("group", 3, new MapReader());
+
+    @Test
+    void countsRewritesOfOneRowOnce() {
+        for (int index = 0; index <= Limits.MAX_MUTATIONS; index++) {
+            transaction.addLong(KEY, 1);
+        }
+        assertThat(transaction.getLong(KEY)).isEqualTo(Limits.MAX_MUTATIONS + 1);
+        assertThat(transaction.getWrites().getMutationsCount()).isEqualTo(1);
+    }
+
+    @Test
+    void rejectsCounterOverflowAndOtherValues() {
+        transaction.putLong(KEY, Long.MAX_VALUE);
+        assertThatThrownBy(() -> transaction.addLong(KEY, 1)).hasMessageContaining("overflows");
+        transaction.putValue(KEY, ByteString.copyFromUtf8("12"));
+        assertThatThrownBy(() -> transaction.getLong(KEY)).hasMessageContaining("value has 2");
+    }
+
+    @Test
+    void scansAcrossPagesThatEndAtTheByteLimit() {
+        for (int index = 0; index < 5; index++) {
+            transaction.putValue(KEY.appendElements(index), LARGEST_VALUE);
+        }
+        assertThat(transaction.scanRowsInReverse(KEY.getPrefixRange(), 3))
+                .extracting(row -> Key.fromBytes(row.getKey()).getLong(1))
+                .containsExactly(4L, 3L, 2L);
+    }
+
+    @Test
+    void staysFailedAfterACaughtLimit() {
+        for (int index = 0; index < 15; index++) {
+            transaction.putValue(Key.fromElements(index), LARGEST_VALUE);
+        }
+        assertThatThrownBy(() -> transaction.putValue(KEY, LARGEST_VALUE)).hasMessageContaining("Transaction size");
+        assertThatThrownBy(transaction::getWrites).hasMessageContaining("limit of 16777216");
+    }
+}

@@ -1,0 +1,158 @@
+package io.kopra.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Writes;
+import io.kopra.client.CommitOutcome.Committed;
+import io.kopra.client.CommitOutcome.Refused;
+import io.kopra.client.CommitOutcome.Unknown;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest extends FakeClusterFixture {
+    private static final Duration SHORT_TIMEOUT = Duration.ofMillis(400);
+
+    @Test
+    void followsTheShardMapAndSkipsAJoiningMember() throws IOException {
+        FakeNode replacement = new FakeNode();
+        replacement.handler = group::executeRequest;
+        nodes.add(replacement);
+        List<FakeNode> voters = List.of(replacement, nodes.get(1), nodes.get(2));
+        waitUntilRoutedTo(home);
+        assertThat(nodes.get(1).batchCount).hasValue(0);
+
+        publishShardMap(1, voters, 0b101);
+        waitUntilRoutedTo(nodes.get(1));
+        assertThat(replacement.batchCount).hasValue(0);
+
+        publishShardMap(2, voters, 0);
+        waitUntilRoutedTo(replacement);
+    }
+
+    @Test
+    void resendsPastASilentNodeAndReturnsHome() {
+        waitUntilRoutedTo(home);
+        home.isSilent = true;
+        assertThat(commitEmptyWrite(TIMEOUT).requireCommitted().position()).isEqualTo(1);
+        assertThat(group.getPosition()).isEqualTo(1);
+
+        home.isSilent = false;
+        waitUntilRoutedTo(home);
+    }
+
+    @Test
+    void doesNotResendWhileALiveNodeHoldsTheRequest() {
+        home.handler = request -> null;
+        assertThat(commitEmptyWrite(Duration.ofMillis(1_500))).isInstanceOf(Unknown.class);
+        assertThat(home.requests).hasSize(1);
+        assertThat(nodes.get(1).requests).isEmpty();
+    }
+
+    @Test
+    void sendsAnUnflaggedCopyAfterAConnectionThatNeverOpened() throws IOException {
+        try (ServerSocket pausedNode = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+                KopraClient redirected = new KopraClient(new ClientConfig(
+                        "a",
+                        config.seeds(),
+                        null,
+                        Map.of("a", Map.of(home.getAddress(), "127.0.0.1:" + pausedNode.getLocalPort()))))) {
+            assertThat(redirected.commitWrites(GROUP, Writes.getDefaultInstance(), TIMEOUT))
+                    .isInstanceOf(Committed.class);
+            assertThat(nodes.get(1).requests.remove().getCommit().getIsResend()).isFalse();
+        }
+    }
+
+    @Test
+    void refusesWithNoMajorityWhenOtherSitesAreDead() {
+        waitUntilRoutedTo(home);
+        home.handler = request -> createError(ErrorCode.NO_MAJORITY);
+        nodes.get(1).close();
+        nodes.get(2).close();
+        home.requests.clear();
+
+        Refused refused = (Refused) commitEmptyWrite(SHORT_TIMEOUT);
+        assertThat(refused.error().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+        assertThat(home.requests).allMatch(request -> request.getTimeoutMillis() >= SHORT_TIMEOUT.toMillis());
+    }
+
+    @Test
+    void namesTheNodeWhenNoneIsReachable() {
+        nodes.forEach(FakeNode::close);
+        assertThatThrownBy(() -> client.getValue(GROUP, KEY, ReadMode.CURRENT, Duration.ofSeconds(1)))
+                .hasMessageContaining("UNAVAILABLE: Node 127.0.0.1:")
+                .hasMessageContaining("Connection refused");
+        assertThat(commitEmptyWrite(SHORT_TIMEOUT)).isInstanceOf(Refused.class);
+    }
+
+    @Test
+    void snapshotReadAtAnotherSiteRequiresTheKnownPosition() {
+        commitEmptyWrite(TIMEOUT).requireCommitted();
+        home.handler = request -> createError(ErrorCode.UNAVAILABLE);
+        client.getValue(GROUP, KEY, ReadMode.SNAPSHOT, TIMEOUT);
+
+        Request request = nodes.get(1).requests.remove();
+        assertThat(request.getRead().getConsistency()).isEqualTo(Consistency.AT_LEAST);
+        assertThat(request.getRead().getPosition()).isEqualTo(1);
+    }
+
+    @Test
+    void batchesConcurrentRequestsBesideTheLargestTransaction() {
+        Mutation put = Mutations.createPut(ByteString.EMPTY, ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]));
+        Writes largest = Writes.newBuilder()
+                .addAllMutations(Collections.nCopies(16, put))
+                .build();
+        List<CompletableFuture<CommitOutcome>> outcomes = Stream.concat(
+                        Stream.of(largest), Collections.nCopies(10_000, Writes.getDefaultInstance()).stream())
+                .map(writes -> client.getAsyncClient().commitWrites(GROUP, writes, TIMEOUT))
+                .toList();
+
+        assertThat(outcomes.stream()
+                        .map(outcome -> outcome.join().requireCommitted().position())
+                        .distinct())
+                .hasSize(10_001);
+        assertThat(home.batchCount).hasValueLessThan(2_000);
+    }
+
+    @Test
+    void refusesPastTheInFlightLimitAndEndsCallsOnClose() {
+        home.handler = request -> null;
+        AsyncKopraClient limited = new AsyncKopraClient(config, new ClientOptions(Duration.ZERO, 1, 1 << 20));
+        CompletableFuture<CommitOutcome> first = limited.deleteGroup(GROUP, TIMEOUT);
+        Refused second = (Refused) limited.deleteGroup(GROUP, TIMEOUT).getNow(null);
+        assertThat(second.error().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+
+        waitUntil(() -> !home.requests.isEmpty());
+        limited.close();
+        assertThat(first.join()).isInstanceOf(Unknown.class);
+        assertThat(limited.deleteGroup(GROUP, TIMEOUT).join()).isInstanceOf(Refused.class);
+    }
+
+    @Test
+    void adminClientReportsEachMember() {
+        publishShardMap(3, nodes, 0);
+        home.close();
+        try (AdminClient admin = new AdminClient(config)) {
+            assertThat(admin.callMembers(
+                            admin.fetchShardMap(TIMEOUT).join().getMembersList(),
+                            address -> admin.fetchShardMap(address, TIMEOUT)))
+                    .extracting(result -> result.failure() == null)
+                    .containsExactly(false, true, true);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.kopra.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.client.CommitOutcome.Refused;
+import io.kopra.client.CommitOutcome.Unknown;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest extends FakeClusterFixture {
+    private final AtomicInteger runCount = new AtomicInteger();
+
+    @Test
+    void appliesEachTransactionOnceWhenRepliesAreLost() {
+        AtomicInteger commitCount = new AtomicInteger();
+        setHandlers(request -> {
+            Response response = group.executeRequest(request);
+            int index = request.hasCommit() ? commitCount.incrementAndGet() : 0;
+            return index % 20 == 1
+                    ? FakeNode.BREAK_STREAM
+                    : index % 5 == 2 ? createError(ErrorCode.OUTCOME_UNKNOWN) : response;
+        });
+        for (long expectedCount = 1; expectedCount <= 100; expectedCount++) {
+            TransactionResult<Long> result =
+                    client.computeInTransaction(GROUP, TIMEOUT, transaction -> transaction.addLong(KEY, 1));
+            assertThat(result.value())
+                    .isEqualTo(expectedCount)
+                    .isEqualTo(result.outcome().requireCommitted().position());
+        }
+        assertThat(commitCount).hasValueGreaterThan(125);
+    }
+
+    @Test
+    void neverRerunsAnUnresolvedCommit() {
+        setHandlers(request -> request.hasRead()
+                ? group.executeRequest(request)
+                : createError(request.getCommit().getIsResend() ? ErrorCode.NO_MAJORITY : ErrorCode.OUTCOME_UNKNOWN));
+        waitUntilRoutedTo(home);
+        CommitOutcome outcome = client.runTransaction(
+                GROUP, Duration.ofMillis(500), transaction -> transaction.addLong(KEY, runCount.incrementAndGet()));
+        assertThat(outcome).isInstanceOf(Unknown.class);
+        assertThat(runCount).hasValue(1);
+    }
+
+    @Test
+    void rerunsWithTheTurnOfAStaleCommit() {
+        client.runTransaction(GROUP, TIMEOUT, transaction -> {
+                    transaction.addLong(KEY, 1);
+                    if (runCount.incrementAndGet() == 1) {
+                        group.advancePosition();
+                    }
+                })
+                .requireCommitted();
+        assertThat(getCommits()).extracting(CommitRequest::getTurnId).containsExactly(0L, 101L);
+        assertThat(getCommits()).extracting(CommitRequest::getTransactionId).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void requestsATurnAfterStaleReadsEvenIfTheFunctionCatchesThem() {
+        client.runTransaction(GROUP, TIMEOUT, transaction -> {
+                    transaction.addLong(KEY, 1);
+                    if (runCount.incrementAndGet() <= 2) {
+                        group.advancePosition();
+                        assertThatThrownBy(() -> transaction.getValue(Key.fromText("other")))
+                                .isInstanceOf(KopraException.class);
+                    }
+                })
+                .requireCommitted();
+        assertThat(getCommits())
+                .extracting(commit -> commit.getWrites().getMutationsCount())
+                .containsExactly(0, 1);
+        assertThat(getCommits().get(1).getTurnId()).isEqualTo(102);
+    }
+
+    @Test
+    void omitsTheBaseOfABlindWriteAndTheCommitOfARead() {
+        client.runTransaction(GROUP, TIMEOUT, transaction -> transaction.putLong(KEY, 5));
+        TransactionResult<List<ByteString>> result = client.computeInTransaction(
+                GROUP, TIMEOUT, transaction -> transaction.getValues(Collections.nCopies(2_500, KEY)));
+        assertThat(result.value()).hasSize(2_500).doesNotContainNull();
+        assertThat(result.outcome().requireCommitted().position()).isEqualTo(1);
+        assertThat(getCommits()).extracting(CommitRequest::hasBasePosition).containsExactly(false);
+    }
+
+    @Test
+    void commitsNothingAfterALimitOrAnException() {
+        ByteString oversizedValue = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES + 1]);
+        Refused refused = (Refused)
+                client.runTransaction(GROUP, TIMEOUT, transaction -> transaction.putValue(KEY, oversizedValue));
+        assertThat(refused.error().getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        assertThatThrownBy(() -> client.runTransaction(GROUP, TIMEOUT, transaction -> {
+                    transaction.putLong(KEY, 1);
+                    throw new ArithmeticException();
+                }))
+                .isInstanceOf(ArithmeticException.class);
+        assertThat(home.requests).isEmpty();
+    }
+
+    @Test
+    void readOnlyTransactionUsesAndReleasesItsPin() {
+        long sum = client.runReadOnlyTransaction(
+                GROUP, ReadMode.CURRENT, TIMEOUT, transaction -> transaction.getLong(KEY) + transaction.getLong(KEY));
+        assertThat(sum).isZero();
+        assertThat(home.requests)
+                .extracting(request ->
+                        request.getRead().getPinId() + " " + request.getRead().getReleasesPin())
+                .containsExactly("0 false", "42 false", "42 true");
+    }
+
+    private List<CommitRequest> getCommits() {
+        return home.requests.stream()
+                .filter(Request::hasCommit)
+                .map(Request::getCommit)
+                .toList();
+    }
+}

@@ -1,0 +1,81 @@
+package io.kopra.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kopra.api.proto.Change;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class WatchTest extends FakeClusterFixture {
+    private final List<String> events = new CopyOnWriteArrayList<>();
+    private final WatchListener listener = new WatchListener() {
+        @Override
+        public void onChange(Change change) {
+            events.add("change " + change.getPosition());
+        }
+
+        @Override
+        public void onDisconnected(RequestError error) {
+            events.add(error.getCode().name());
+        }
+
+        @Override
+        public void onReconnected() {
+            events.add("reconnected");
+        }
+    };
+
+    @Test
+    void reportsACutOffAndResumesAtAnotherSite() {
+        setHandlers(request -> createError(ErrorCode.NO_MAJORITY));
+        home.handler = request -> request.getWatch().getAfterPosition() == 0
+                ? createNextChange(request)
+                : createError(ErrorCode.NO_MAJORITY);
+        Watch watch = client.watchGroup(GROUP, 0, listener);
+        waitUntil(() -> events.size() == 2);
+
+        nodes.get(2).handler = request -> request.getWatch().getAfterPosition() < 3 ? createNextChange(request) : null;
+        waitUntil(() -> watch.getPosition() == 3);
+        assertThat(events).containsExactly("change 1", "NO_MAJORITY", "reconnected", "change 2", "change 3");
+
+        client.close();
+        watch.getCompletion().join();
+    }
+
+    @Test
+    void endsOnlyWhenNoSiteRetainsThePosition() {
+        setHandlers(request -> createError(ErrorCode.POSITION_TOO_OLD));
+        nodes.get(2).handler = request -> request.getWatch().getAfterPosition() == 5
+                ? createNextChange(request)
+                : createError(ErrorCode.POSITION_TOO_OLD);
+        assertThatThrownBy(client.watchGroup(GROUP, 5, listener).getCompletion()::join)
+                .hasMessageContaining("POSITION_TOO_OLD");
+        assertThat(events).containsExactly("change 6");
+    }
+
+    @Test
+    void failsInsteadOfDeadlockingOnABlockingCallInTheListener() {
+        setHandlers(WatchTest::createNextChange);
+        Watch watch = client.watchGroup(GROUP, 0, new WatchListener() {
+            @Override
+            public void onChange(Change change) {
+                commitEmptyWrite(TIMEOUT);
+            }
+        });
+        assertThatThrownBy(watch.getCompletion()::join).hasMessageContaining("would deadlock");
+    }
+
+    private static Response createNextChange(Request request) {
+        long position = request.getWatch().getAfterPosition() + 1;
+        return Response.newBuilder()
+                .setPosition(position)
+                .addChanges(Change.newBuilder().setPosition(position))
+                .build();
+    }
+}

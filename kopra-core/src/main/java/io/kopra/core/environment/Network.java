@@ -9,8 +9,8 @@ public interface Network {
 
     /**
      * Sends {@code frame} to the node at {@code address}. The frame is dropped if the lane has no connection or its
-     * bounded queue is full. The protocol is correct under loss, duplication and reordering, and is fastest when each
-     * lane keeps its order.
+     * bounded queue is full. A frame must arrive at most once. The protocol is correct under loss and reordering,
+     * and is fastest when each lane keeps its order.
      */
     void sendFrame(String address, Lane lane, Frame frame);
 }

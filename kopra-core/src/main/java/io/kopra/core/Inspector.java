@@ -1,0 +1,188 @@
+package io.kopra.core;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.RowView;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Describes a running node and its replicas to an operator. */
+final class Inspector {
+    private static final int MAX_LISTED_GROUPS = 10_000;
+
+    private final Roles roles;
+    private final NodeContext context;
+    private final Topology topology;
+
+    Inspector(Roles roles) {
+        this.roles = roles;
+        context = roles.context;
+        topology = context.topology();
+    }
+
+    void fillStatus(NodeStatus.Builder status) {
+        status.setSiteName(topology.getSiteName(topology.getSite()))
+                .setMemberId(topology.getMemberId())
+                .setIncarnation(context.incarnation())
+                .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
+                .setIsWalStalled(context.batches().isStalled())
+                .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
+        for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
+            VoterSet voters = topology.findVoters(shard);
+            if (voters != null) {
+                status.setShardCount(status.getShardCount() + 1);
+                status.setJoiningShardCount(
+                        status.getJoiningShardCount() + (voters.isVoting(topology.getSite()) ? 0 : 1));
+            }
+        }
+        for (Peer peer : topology.getPeers()) {
+            status.addPeersBuilder()
+                    .setNodeName(peer.getMember().getNodeName())
+                    .setSiteName(topology.getSiteName(peer.getSite()))
+                    .setIsSuspected(peer.isSuspected())
+                    .setIsRelayed(!peer.isLinked() && !peer.isSuspected())
+                    .setRoundTripMicros(peer.getRoundTripMicros())
+                    .setHasGrant(roles.leases.hasGrant(peer))
+                    .setHasChangeBacklog(roles.grantor.hasChangeBacklog(peer));
+        }
+    }
+
+    void describeReplica(String groupId, boolean includesChecksum, Consumer<ReplicaStatus> onStatus) {
+        context.replicas().withReplica(groupId, replica -> {
+            ReplicaStatus.Builder status = describeReplica(replica);
+            if (includesChecksum && replica.hasRows()) {
+                context.replicas()
+                        .queryRows(
+                                replica,
+                                RowView::computeChecksum,
+                                checksum -> onStatus.accept(
+                                        status.setChecksum(checksum).build()));
+            } else {
+                onStatus.accept(status.build());
+            }
+        });
+    }
+
+    private ReplicaStatus.Builder describeReplica(Replica replica) {
+        Placement placement = replica.getState().getPlacement();
+        Mark mark = replica.getMark();
+        ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
+                .addAllFullSites(listSiteNames(Placements.getRowSites(placement)))
+                .addAllReaderSites(listSiteNames(placement.getReaderSites()))
+                .setIsLeader(context.isLeading(replica))
+                .setHasRows(replica.hasRows())
+                .setLastPosition(replica.getLastPosition())
+                .setCommitPosition(replica.getCommitPosition())
+                .setStablePosition(replica.getStablePosition())
+                .setMarkedPosition(mark == null ? 0 : mark.getPosition())
+                .setWaitingRequestCount(roles.writes.countWaitingWrites(replica))
+                .setOutboxMessageCount(replica.getState().getOutboxMessageCount())
+                .addAllProblems(listProblems(replica));
+        if (Placements.isAssigned(placement)) {
+            status.setHomeSite(topology.getSiteName(placement.getHomeSite()));
+        }
+        if (replica.getPromisedBallot().getRound() > 0) {
+            status.setLeaderSite(
+                    topology.getSiteName(replica.getPromisedBallot().getSite()));
+        }
+        return status;
+    }
+
+    private List<String> listProblems(Replica replica) {
+        VoterSet voters = context.findVoters(replica);
+        if (voters == null) {
+            return List.of("This node does not vote in the group's shard");
+        }
+        List<String> problems = new ArrayList<>();
+        Placement placement = replica.getState().getPlacement();
+        int liveSites = voters.getLiveSites();
+        if (!voters.hasLiveMajority()) {
+            problems.add("Writes and current reads are refused: only sites %s are reachable"
+                    .formatted(listSiteNames(liveSites)));
+        } else if (!roles.leases.hasMajorityGrant(voters)) {
+            problems.add("Current reads need a round trip: this node lacks leases from a majority");
+        } else if (!voters.hasWritableMajority(context.isDiskFull())) {
+            problems.add("Only deletes are accepted: too few voters have free disk space");
+        }
+        if ((placement.getReaderSites() & ~liveSites) != 0) {
+            problems.add("The next write may wait for the leases of unreachable readers "
+                    + listSiteNames(placement.getReaderSites() & ~liveSites));
+        }
+        if (context.isLeading(replica)
+                && placement.getHomeSite() != context.getSite()
+                && Placements.isAssigned(placement)) {
+            problems.add("The group is led away from its home, " + topology.getSiteName(placement.getHomeSite()));
+        }
+        if (replica.getMark() != null) {
+            problems.add("This replica is catching up");
+        }
+        if (replica.needsRows()) {
+            problems.add("This replica is copying the rows from another site");
+        }
+        if (context.batches().isStalled() || context.batches().isBacklogged()) {
+            problems.add("This node's disk is not keeping up");
+        }
+        return problems;
+    }
+
+    private List<String> listSiteNames(int sites) {
+        return IntStream.range(0, topology.getSiteCount())
+                .filter(site -> SiteSets.contains(sites, site))
+                .mapToObj(topology::getSiteName)
+                .toList();
+    }
+
+    /** Lists the groups that have a committed entry, are not deleted, and are in a shard of this node. */
+    void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
+        int limit = request.getLimit() <= 0 ? MAX_LISTED_GROUPS : Math.min(request.getLimit(), MAX_LISTED_GROUPS);
+        Runnable readPage = () -> context.runtime()
+                .queryStore(snapshot -> readGroupPage(snapshot, request.getPageToken(), limit), page -> {
+                    List<String> groupIds = page.getGroupIdsList().stream()
+                            .filter(groupId -> topology.findVoters(topology.computeShard(groupId)) != null)
+                            .toList();
+                    onPage.accept(page.toBuilder()
+                            .clearGroupIds()
+                            .addAllGroupIds(groupIds)
+                            .build());
+                });
+        if (request.getPageToken().isEmpty()) {
+            context.replicas().storeAllReplicas(readPage);
+        } else {
+            readPage.run();
+        }
+    }
+
+    private static ListGroupsResponse readGroupPage(StoreSnapshot snapshot, ByteString startKey, int limit) {
+        ListGroupsResponse.Builder page = ListGroupsResponse.newBuilder();
+        snapshot.scanRange(Table.HEADERS, startKey, StoreKeys.GROUP_END, false, (key, value) -> {
+            if (page.getGroupIdsCount() == limit) {
+                page.setNextPageToken(key);
+                return false;
+            }
+            GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
+            if (header.getLastPosition() > 0 && !header.getState().getIsDeleted()) {
+                page.addGroupIds(StoreKeys.parseGroupId(key));
+            }
+            return true;
+        });
+        return page.build();
+    }
+}

@@ -1,0 +1,168 @@
+package io.kopra.core;
+
+import io.kopra.api.proto.Response;
+import io.kopra.core.catchup.BackgroundRepair;
+import io.kopra.core.catchup.OverdueCheck;
+import io.kopra.core.catchup.Repairer;
+import io.kopra.core.catchup.SnapshotReceiver;
+import io.kopra.core.catchup.SnapshotSender;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.coordinator.LeaseGrantor;
+import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.coordinator.PeerRecords;
+import io.kopra.core.paxos.Acceptor;
+import io.kopra.core.paxos.Elections;
+import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.paxos.Learner;
+import io.kopra.core.paxos.Replicator;
+import io.kopra.core.paxos.Retention;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.read.CurrentReads;
+import io.kopra.core.read.ReadService;
+import io.kopra.core.read.ReaderPromotion;
+import io.kopra.core.replica.RecoveredState;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.routing.CallTable;
+import io.kopra.core.routing.Forwarder;
+import io.kopra.core.routing.PendingCall;
+import io.kopra.core.routing.Router;
+import io.kopra.core.transaction.Evaluator;
+import io.kopra.core.write.PlacementPolicy;
+import io.kopra.core.write.WritePipeline;
+import java.util.function.Consumer;
+
+/** The protocol roles of a running node, wired together, and the dispatch of group messages and ticks to them. */
+final class Roles {
+    final NodeContext context;
+    final ChangeLog changeLog;
+    final LeaseGrantor grantor;
+    final LeaseHolder leases;
+    final Forwarder forwarder;
+    final CallTable calls;
+    final Router router;
+    final WritePipeline writes;
+    final BackgroundRepair backgroundRepair;
+
+    private final Retention retention;
+    private final Learner learner;
+    private final Acceptor acceptor;
+    private final Replicator replicator;
+    private final Elections elections;
+    private final Repairer repairer;
+    private final SnapshotSender snapshotSender;
+    private final SnapshotReceiver snapshotReceiver;
+    private final OverdueCheck overdueCheck;
+    private final CurrentReads currentReads;
+    private final PlacementPolicy placementPolicy;
+    private final ReadService reads;
+
+    /** The timeout of a request that names none. */
+    private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
+
+    Roles(
+            NodeContext context,
+            RecoveredState recovered,
+            PeerRecords peerRecords,
+            long maxLeaseNanos,
+            Evaluator evaluator) {
+        this.context = context;
+        changeLog = new ChangeLog(context, recovered);
+        grantor = new LeaseGrantor(context, changeLog, maxLeaseNanos);
+        leases = new LeaseHolder(context, peerRecords);
+
+        retention = new Retention(context);
+        learner = new Learner(context, retention);
+        acceptor = new Acceptor(context, changeLog, grantor, retention, learner);
+        replicator = new Replicator(context, acceptor, retention);
+        elections = new Elections(context, replicator);
+        LeaderChoice leaderChoice = new LeaderChoice(context, leases);
+
+        repairer = new Repairer(context, leaderChoice, learner, replicator, elections);
+        snapshotSender = new SnapshotSender(context);
+        snapshotReceiver = new SnapshotReceiver(context, learner, retention);
+        overdueCheck = new OverdueCheck(context);
+        backgroundRepair = new BackgroundRepair(context, repairer, snapshotReceiver, retention, _ -> {});
+        recovered.dirtyReplicas().forEach(overdueCheck::scheduleCheck);
+
+        forwarder = new Forwarder(context);
+        currentReads = new CurrentReads(context, leases, replicator, repairer);
+        placementPolicy = new PlacementPolicy(context);
+        ReaderPromotion promotion = new ReaderPromotion(context, leaderChoice, placementPolicy, this::submitCall);
+        reads = new ReadService(context, currentReads, leaderChoice, forwarder, repairer, promotion);
+        writes = new WritePipeline(context, elections, replicator, currentReads, placementPolicy, evaluator);
+        router = new Router(context, leaderChoice, forwarder, reads, writes, repairer);
+        calls = new CallTable(context, router::routeCall);
+    }
+
+    /** Executes a valid call that starts at this node. */
+    void submitCall(Call call, Consumer<Response> onResponse) {
+        long timeoutMillis = Integer.toUnsignedLong(call.getRequest().getTimeoutMillis());
+        long deadlineNanos =
+                context.getNowNanos() + (timeoutMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis) * 1_000_000;
+        calls.admitCall(call, new PendingCall.Origin(context.getSite(), 0, deadlineNanos), onResponse);
+    }
+
+    /** Handles a message from the voter of {@code site}, who is in the same epoch as {@code voters}. */
+    void handleGroupMessage(Replica replica, VoterSet voters, int site, GroupMessage message) {
+        switch (message.getKindCase()) {
+            case PREPARE -> acceptor.handlePrepare(replica, message.getPrepare());
+            case PROMISE -> elections.handlePromise(replica, site, message.getPromise());
+            case ACCEPT -> acceptor.handleAccept(replica, message.getAccept());
+            case ACCEPTED -> {
+                if (message.getAccepted().getHasServedRead()) {
+                    placementPolicy.noteLocalRead(replica, site);
+                }
+                replicator.handleAccepted(replica, site, message.getAccepted());
+            }
+            case REJECTED -> context.replicas().logPromiseIfHigher(replica, message.getRejected());
+            case COMMITTED -> acceptor.handleCommitted(replica, message.getCommitted());
+            case APPLIED -> {
+                retention.recordApplied(replica, voters, site, message.getApplied());
+                if (!replicator.advanceReplication(replica)) {
+                    retention.announceStablePosition(replica, voters);
+                }
+            }
+            case SETTLED -> acceptor.handleSettled(replica, message.getSettled());
+            case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site);
+            case FETCH -> repairer.handleFetch(replica, site, message.getFetch());
+            case LEARN -> learner.handleLearn(replica, site, message.getLearn());
+            case POSITION_QUERY -> currentReads.handleQuery(replica, site, message.getPositionQuery());
+            case POSITION_REPLY -> currentReads.handleReply(replica, voters, site, message.getPositionReply());
+            case SNAPSHOT_REQUEST -> snapshotSender.handleRequest(replica, site, message.getSnapshotRequest());
+            case SNAPSHOT_CHUNK -> snapshotReceiver.handleChunk(replica, site, message.getSnapshotChunk());
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    /** Lets each role that waits on the replica act on its new state. */
+    void handleChangedReplica(Replica replica) {
+        if (replica.isPinned()) {
+            elections.advanceElection(replica);
+            writes.advanceWrites(replica);
+            currentReads.advanceWaiters(replica);
+            snapshotReceiver.advanceTransfer(replica);
+            backgroundRepair.advanceRepair(replica);
+        }
+        overdueCheck.scheduleCheck(replica);
+    }
+
+    /** Runs the periodic work. It visits only the groups that have work in progress. */
+    void runTick() {
+        context.detector().sendHeartbeats();
+        changeLog.settleAccepts();
+        leases.requestLeases();
+        forwarder.expireForwards();
+        calls.expireCalls();
+        elections.retryElections();
+        replicator.retryReplications();
+        writes.retryWrites();
+        currentReads.retryWaiters();
+        reads.expirePins();
+        snapshotReceiver.retryTransfers();
+        overdueCheck.runDueChecks();
+        backgroundRepair.resumeWork();
+        router.getLoadSampler().rotateWindowIfDue(context.getNowNanos());
+    }
+}

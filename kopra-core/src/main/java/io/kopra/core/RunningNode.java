@@ -1,0 +1,205 @@
+package io.kopra.core;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.PeerRecords;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.Route;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.RecoveredState;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.Evaluator;
+import org.jspecify.annotations.Nullable;
+
+/** A node that is a member of a cluster and takes part in the protocol: frames in, frames and WAL batches out. */
+final class RunningNode {
+    private final NodeContext context;
+    private final Topology topology;
+    private final PeerRecords peerRecords;
+    private final Roles roles;
+
+    /** {@code nodeRecord} is durable, and has the incarnation of this process. */
+    RunningNode(
+            NodeRuntime runtime,
+            BatchWriter batches,
+            NodeRecord nodeRecord,
+            ShardMap shardMap,
+            RecoveredState recovered,
+            Evaluator evaluator) {
+        topology = new Topology(shardMap, nodeRecord.getMemberId(), nodeRecord.getSite(), runtime.getNowNanos());
+        int incarnation = nodeRecord.getIncarnation();
+        Messenger messenger = new Messenger(runtime, topology, this::createFrame);
+        FailureDetector detector = new FailureDetector(runtime, topology, messenger, batches::isStalled, incarnation);
+        ReplicaCache replicas = new ReplicaCache(runtime, topology, batches, recovered);
+        context = new NodeContext(runtime, topology, detector, messenger, batches, replicas, incarnation);
+        peerRecords = new PeerRecords(batches, topology, nodeRecord);
+        // The first incarnation of a member has granted nothing.
+        roles = new Roles(
+                context, recovered, peerRecords, incarnation == 1 ? 0 : nodeRecord.getMaxLeaseNanos(), evaluator);
+        runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), () -> {
+            roles.runTick();
+            peerRecords.saveChanges();
+        });
+    }
+
+    Roles getRoles() {
+        return roles;
+    }
+
+    ShardMap getShardMap() {
+        return topology.getShardMap();
+    }
+
+    private Frame.Builder createFrame() {
+        return Frame.newBuilder()
+                .setFormatVersion(Node.FORMAT_VERSION)
+                .setClusterId(getShardMap().getClusterId())
+                .setSenderMemberId(topology.getMemberId())
+                .setSenderIncarnation(context.incarnation())
+                .setSenderAddress(context.runtime().settings().address())
+                .setSyncedSequence(context.batches().getSyncedVoteSequence())
+                .setShardMapVersion(getShardMap().getVersion());
+    }
+
+    void receiveFrame(Frame frame) {
+        if (frame.getFormatVersion() != Node.FORMAT_VERSION
+                || !frame.getClusterId().equals(getShardMap().getClusterId())) {
+            return;
+        }
+        if (frame.getRoute() == Route.TO_RELAY) {
+            context.messenger().relayFrame(frame);
+            return;
+        }
+        if (frame.getShardMap().getVersion() > getShardMap().getVersion()) {
+            adoptShardMap(frame.getShardMap());
+        }
+        if (frame.getShardMapVersion() != getShardMap().getVersion()) {
+            context.messenger().exchangeShardMaps(frame);
+        }
+        Member sender = topology.findMember(frame.getSenderMemberId());
+        if (sender == null
+                || frame.getReceiverMemberId() != topology.getMemberId()
+                || frame.getShardMapVersion() > getShardMap().getVersion()) {
+            return;
+        }
+        Peer peer = topology.findPeer(sender.getMemberId());
+        if (peer != null) {
+            peerRecords.noteProgress(frame);
+        }
+        for (GroupMessage message : frame.getGroupMessagesList()) {
+            receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
+        }
+        for (NodeMessage message : frame.getNodeMessagesList()) {
+            receiveNodeMessage(frame, peer, message);
+        }
+        submitBatchIfFull();
+    }
+
+    private void receiveGroupMessage(int site, int memberId, long shardMapVersion, GroupMessage message) {
+        ReplicaCache replicas = context.replicas();
+        Replica cached = replicas.findReplica(message.getGroupId());
+        if (cached != null) {
+            handleIfFromVoter(cached, site, memberId, shardMapVersion, message);
+        } else if (!replicas.isBacklogged()) {
+            replicas.withReplica(
+                    message.getGroupId(),
+                    replica -> handleIfFromVoter(replica, site, memberId, shardMapVersion, message));
+        }
+    }
+
+    /** Handles {@code message} if both ends vote in the group's shard, in the same epoch. */
+    private void handleIfFromVoter(
+            Replica replica, int site, int memberId, long shardMapVersion, GroupMessage message) {
+        VoterSet voters = context.findVoters(replica);
+        if (voters != null
+                && shardMapVersion >= voters.getEpoch()
+                && voters.getMemberId(site) == memberId
+                && voters.isVoting(site)) {
+            roles.handleGroupMessage(replica, voters, site, message);
+        }
+    }
+
+    private void receiveNodeMessage(Frame frame, @Nullable Peer peer, NodeMessage message) {
+        if (message.hasForwardedCall()) {
+            roles.forwarder.handleCall(frame.getSenderMemberId(), message.getForwardedCall(), roles.calls);
+        } else if (message.hasForwardedResponse()) {
+            roles.forwarder.handleResponse(message.getForwardedResponse());
+        } else if (peer != null) {
+            switch (message.getKindCase()) {
+                case HEARTBEAT -> context.detector().handleHeartbeat(peer, message.getHeartbeat(), frame);
+                case HEARTBEAT_REPLY -> context.detector().handleHeartbeatReply(peer, message.getHeartbeatReply());
+                case LEASE_REQUEST ->
+                    roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
+                case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply());
+                case FORWARDED_CALL, FORWARDED_RESPONSE, KIND_NOT_SET -> {}
+            }
+        }
+    }
+
+    /** Switches to a newer map. Messages made under the old one leave first, with its version. */
+    private void adoptShardMap(ShardMap shardMap) {
+        runLocalWork();
+        context.messenger().flushFrames(Long.MAX_VALUE);
+        ShardMap previous = getShardMap();
+        topology.adoptShardMap(shardMap, context.getNowNanos());
+        for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
+            for (int site = 0; site < shardMap.getSitesCount(); site++) {
+                int formerId = previous.getShards(shard).getMemberIds(site);
+                if (formerId != shardMap.getShards(shard).getMemberIds(site)) {
+                    roles.grantor.handleReplacedMember(site, formerId);
+                }
+            }
+        }
+        context.batches().saveShardMap(shardMap);
+    }
+
+    /** Returns when the next frame or batch is due. */
+    long finishIteration() {
+        runLocalWork();
+        submitBatchIfDue();
+        return Math.min(
+                context.messenger().flushFrames(context.getNowNanos()),
+                context.batches().getDueNanos());
+    }
+
+    /** Delivers this node's messages to itself, and lets the roles act on changed replicas, until neither is left. */
+    private void runLocalWork() {
+        while (true) {
+            GroupMessage message = context.messenger().pollLocalMessage();
+            if (message != null) {
+                receiveGroupMessage(
+                        topology.getSite(),
+                        topology.getMemberId(),
+                        getShardMap().getVersion(),
+                        message);
+                continue;
+            }
+            Replica replica = context.replicas().pollChangedReplica();
+            if (replica == null) {
+                return;
+            }
+            roles.handleChangedReplica(replica);
+            submitBatchIfFull();
+        }
+    }
+
+    private void submitBatchIfFull() {
+        if (context.batches().isOpenBatchFull()) {
+            submitBatchIfDue();
+        }
+    }
+
+    private void submitBatchIfDue() {
+        context.replicas().finishBatch(roles.changeLog.getNeededSequence());
+    }
+}

@@ -1,0 +1,115 @@
+package io.kopra.core.catchup;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.paxos.Elections;
+import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.paxos.Learner;
+import io.kopra.core.paxos.Replicator;
+import io.kopra.core.proto.Fetch;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.SiteSets;
+
+/**
+ * Resolves a replica's mark or tail. It asks the leader, which resends. There is an election only if no live node leads
+ * the group, and only if a position is undecided, so a returning site causes none.
+ */
+public final class Repairer {
+    private final NodeContext context;
+    private final LeaderChoice leaderChoice;
+    private final Learner learner;
+    private final Replicator replicator;
+    private final Elections elections;
+
+    public Repairer(
+            NodeContext context,
+            LeaderChoice leaderChoice,
+            Learner learner,
+            Replicator replicator,
+            Elections elections) {
+        this.context = context;
+        this.leaderChoice = leaderChoice;
+        this.learner = learner;
+        this.replicator = replicator;
+        this.elections = elections;
+    }
+
+    /** Starts a repair for a request that waits on it, unless one has just been started. */
+    public void repairReplica(Replica replica) {
+        startRepair(replica, false, 0, replica.getHighestKnownAccept());
+    }
+
+    /** Has the group's leader decide the positions through {@code unresolved}, and send what this replica lacks. */
+    void startRepair(Replica replica, boolean isBackground, int declinedSites, Mark unresolved) {
+        VoterSet voters = context.findVoters(replica);
+        if (voters == null || elections.isRunning(replica)) {
+            return;
+        }
+        int site = leaderChoice.chooseLeaderSite(replica, voters, declinedSites);
+        if (site == context.getSite()) {
+            leadGroup(replica, voters);
+        } else if (site != LeaderChoice.NO_SITE && learner.tryStartFetch(replica)) {
+            Fetch.Builder fetch = Fetch.newBuilder()
+                    .setUnresolved(unresolved)
+                    .setIsBackground(isBackground)
+                    .setDeclinedSites(declinedSites | SiteSets.of(context.getSite()));
+            learner.sendFetch(replica, site, fetch);
+        }
+    }
+
+    /** Becomes the group's leader if it has none and this node is next in line. */
+    void ensureLeader(Replica replica) {
+        VoterSet voters = context.findVoters(replica);
+        if (voters != null && leaderChoice.chooseLeaderSite(replica, voters, 0) == context.getSite()) {
+            leadGroup(replica, voters);
+        }
+    }
+
+    private void leadGroup(Replica replica, VoterSet voters) {
+        if (context.isLeading(replica)) {
+            if (replica.hasTail()) {
+                replicator.resumeTail(replica);
+            }
+        } else if (voters.hasLiveMajority() && learner.tryStartFetch(replica)) {
+            elections.startElection(replica, false);
+        }
+    }
+
+    public void handleFetch(Replica replica, int site, Fetch fetch) {
+        context.replicas().logPromiseIfHigher(replica, fetch.getPromisedBallot());
+        Mark logEnd = fetch.getLogEnd();
+        boolean followsOwnLog = context.isLeading(replica)
+                && Ballots.isSame(logEnd.getBallot(), replica.getAcceptedBallot())
+                && logEnd.getPosition() >= replica.getCommitPosition();
+        Lane lane = fetch.getIsBackground() ? Lane.BULK : Lane.LIVE;
+        if (followsOwnLog) {
+            replicator.resendEntries(
+                    replica, site, Math.min(logEnd.getPosition(), replica.getLastPosition()) + 1, lane);
+        } else if (replica.getCommitPosition() > fetch.getCommitPosition()) {
+            learner.sendCommittedEntries(
+                    replica,
+                    site,
+                    fetch.getCommitPosition(),
+                    fetch.getIsBackground(),
+                    usedLane -> resolveTail(replica, site, fetch, usedLane));
+        } else {
+            resolveTail(replica, site, fetch, lane);
+        }
+    }
+
+    /** Deals with the positions above the commit position, now that {@code site} has been sent those up to it. */
+    private void resolveTail(Replica replica, int site, Fetch fetch, Lane lane) {
+        boolean isUndecided = fetch.getUnresolved().getPosition() > replica.getCommitPosition();
+        if (context.isLeading(replica)) {
+            if (isUndecided || replica.hasTail() || replicator.isReplicating(replica)) {
+                replicator.resendEntries(replica, site, replica.getCommitPosition() + 1, lane);
+            }
+        } else if (isUndecided) {
+            context.replicas().logMarkIfBehind(replica, fetch.getUnresolved());
+            startRepair(replica, fetch.getIsBackground(), fetch.getDeclinedSites(), fetch.getUnresolved());
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.kopra.core.catchup;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.paxos.Learner;
+import io.kopra.core.paxos.Retention;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.SnapshotChunk;
+import io.kopra.core.proto.SnapshotRequest;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the rows of a full replica that has none, while it goes on voting and learning entries.
+ *
+ * <p>Chunks may come from different positions and different sources. After each chunk, the receiver applies the entries
+ * that it has committed since the previous one. Effects are idempotent, so that brings every range received so far to
+ * its own commit position. The receiver asks for one chunk at a time, which sets the pace.
+ */
+public final class SnapshotReceiver {
+    /** Most groups fit in the first chunk, so many transfers can run at once. */
+    private static final int FIRST_CHUNK_BYTES = 64 << 10;
+
+    private static final int LARGE_CHUNK_BYTES = 2 << 20;
+    private static final int MAX_TRANSFERS = 512;
+    private static final int MAX_LARGE_TRANSFERS = 8;
+    private static final int MAX_BUFFERED_BYTES = 32 << 20;
+
+    private static final class Transfer {
+        final long id;
+        /** The effects of the positions after {@link #position}. */
+        final List<ByteString> bufferedEffects = new ArrayList<>();
+
+        long bufferedBytes;
+        ByteString nextKey = ByteString.EMPTY;
+        /** The position to which the rows below {@link #nextKey} have been brought. */
+        long position;
+        /** A chunk that is ahead of this replica's commit position. */
+        @Nullable
+        SnapshotChunk waitingChunk;
+
+        int failedSites;
+        int sourceSite;
+        long requestNanos;
+        boolean isLarge;
+
+        Transfer(long id, long position) {
+            this.id = id;
+            this.position = position;
+        }
+    }
+
+    private final NodeContext context;
+    private final Learner learner;
+    private final Retention retention;
+    private final ActiveGroups<Transfer> transfers = new ActiveGroups<>();
+    private long lastTransferId;
+    private int largeTransferCount;
+
+    public SnapshotReceiver(NodeContext context, Learner learner, Retention retention) {
+        this.context = context;
+        this.learner = learner;
+        this.retention = retention;
+        lastTransferId = (long) context.incarnation() << 40;
+        context.replicas().addCommitListener(this::bufferEntry);
+    }
+
+    boolean hasCapacity() {
+        return transfers.getGroupCount() < MAX_TRANSFERS;
+    }
+
+    void startTransfer(Replica replica) {
+        if (findTransfer(replica) == null && replica.needsRows()) {
+            Transfer transfer = new Transfer(++lastTransferId, replica.getCommitPosition());
+            transfers.putState(replica, transfer);
+            requestChunk(replica, transfer);
+        }
+    }
+
+    private void bufferEntry(Replica replica, Entry entry) {
+        Transfer transfer = replica.hasRows() ? null : transfers.findState(replica);
+        if (transfer != null && transfer.bufferedBytes < MAX_BUFFERED_BYTES) {
+            transfer.bufferedEffects.add(entry.getEffects());
+            transfer.bufferedBytes += entry.getEffects().size();
+        }
+    }
+
+    /** Returns the group's transfer, after dropping it if the rows are not needed or an entry has been missed. */
+    private @Nullable Transfer findTransfer(Replica replica) {
+        Transfer transfer = transfers.findState(replica);
+        if (transfer == null) {
+            return null;
+        }
+        if (replica.needsRows()
+                && context.findVoters(replica) != null
+                && transfer.position + transfer.bufferedEffects.size() == replica.getCommitPosition()) {
+            return transfer;
+        }
+        removeTransfer(replica, transfer);
+        if (!transfer.nextKey.isEmpty() && !replica.hasRows()) {
+            context.replicas().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+        }
+        return null;
+    }
+
+    private void removeTransfer(Replica replica, Transfer transfer) {
+        largeTransferCount -= transfer.isLarge ? 1 : 0;
+        transfers.removeState(replica);
+    }
+
+    private void requestChunk(Replica replica, Transfer transfer) {
+        VoterSet voters = context.getVoters(replica);
+        int liveSites = SiteSets.remove(voters.getLiveSites(), context.getSite());
+        int sources = liveSites & ~transfer.failedSites;
+        int rowSites = sources & Placements.getRowSites(replica.getState().getPlacement());
+        transfer.requestNanos = context.getNowNanos();
+        if (sources == 0 || context.batches().isBacklogged() || context.isDiskFull()) {
+            transfer.failedSites = 0;
+            transfer.sourceSite = context.getSite();
+            return;
+        }
+        if (!transfer.isLarge && !transfer.nextKey.isEmpty() && largeTransferCount < MAX_LARGE_TRANSFERS) {
+            transfer.isLarge = true;
+            largeTransferCount++;
+        }
+        transfer.sourceSite = voters.findNearestSite(context.getSite(), rowSites == 0 ? sources : rowSites);
+        SnapshotRequest.Builder request = SnapshotRequest.newBuilder()
+                .setTransferId(transfer.id)
+                .setStartKey(transfer.nextKey)
+                .setMinPosition(transfer.position)
+                .setMaxBytes(transfer.isLarge ? LARGE_CHUNK_BYTES : FIRST_CHUNK_BYTES);
+        context.sendMessage(
+                replica,
+                transfer.sourceSite,
+                true,
+                context.createMessage(replica).setSnapshotRequest(request).build());
+    }
+
+    public void handleChunk(Replica replica, int site, SnapshotChunk chunk) {
+        Transfer transfer = findTransfer(replica);
+        if (transfer == null
+                || transfer.id != chunk.getTransferId()
+                || !transfer.nextKey.equals(chunk.getStartKey())
+                || transfer.waitingChunk != null) {
+            return;
+        }
+        if (chunk.getIsRefused() || chunk.getChecksum() != SnapshotSender.computeChecksum(chunk.getEffects())) {
+            if (site == transfer.sourceSite) {
+                transfer.failedSites |= SiteSets.of(site);
+                requestChunk(replica, transfer);
+            }
+        } else if (chunk.getPosition() >= transfer.position) {
+            transfer.waitingChunk = chunk;
+            transfer.sourceSite = site;
+            if (chunk.getPosition() > replica.getCommitPosition()) {
+                learner.fetchEntries(replica, site);
+            }
+            advanceTransfer(replica);
+        }
+    }
+
+    /** Applies the waiting chunk once this replica has committed its position. */
+    public void advanceTransfer(Replica replica) {
+        Transfer transfer = findTransfer(replica);
+        SnapshotChunk chunk = transfer == null ? null : transfer.waitingChunk;
+        if (transfer == null || chunk == null || chunk.getPosition() > replica.getCommitPosition()) {
+            return;
+        }
+        GroupRecord.Builder record = GroupRecord.newBuilder()
+                .addSnapshotEffects(chunk.getEffects())
+                .addAllSnapshotEffects(transfer.bufferedEffects);
+        transfer.bufferedEffects.clear();
+        transfer.bufferedBytes = 0;
+        transfer.position = replica.getCommitPosition();
+        transfer.waitingChunk = null;
+        transfer.nextKey = chunk.getNextKey();
+        if (!transfer.nextKey.isEmpty()) {
+            context.replicas().logRecord(replica, record);
+            requestChunk(replica, transfer);
+            return;
+        }
+        removeTransfer(replica, transfer);
+        record.setInstalledState(chunk.getPosition() == transfer.position ? chunk.getState() : replica.getState());
+        context.replicas().logRecord(replica, record);
+        context.countEvent(EventCounts.Event.INSTALLED_SNAPSHOTS);
+        retention.queryApplied(replica);
+    }
+
+    /** Asks another source for each chunk that is overdue. Called once per tick. */
+    public void retryTransfers() {
+        transfers.visitStates((replica, transfer) -> {
+            boolean isRequested = transfer.sourceSite != context.getSite();
+            long timeoutNanos = isRequested ? 2 * context.getIntervals().leaseNanos() : 0;
+            if (findTransfer(replica) != null && context.getNowNanos() - transfer.requestNanos > timeoutNanos) {
+                transfer.failedSites |= SiteSets.of(transfer.sourceSite);
+                transfer.waitingChunk = null;
+                requestChunk(replica, transfer);
+            }
+        });
+    }
+}

@@ -1,0 +1,148 @@
+package io.kopra.core.cluster;
+
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.Heartbeat;
+import io.kopra.core.proto.HeartbeatReply;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.Route;
+import io.kopra.core.runtime.Intervals;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.SiteSets;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Exchanges heartbeats with each peer, and decides which peers are suspected and which direct links work. Suspicion
+ * only steers leadership and routing; no promise depends on it.
+ */
+public final class FailureDetector {
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Messenger messenger;
+    private final BooleanSupplier isWalStalled;
+    private final int incarnation;
+    private List<VoterSet> voterSets = List.of();
+    private long voterSetsVersion;
+    private long lastCheckNanos;
+    private long healthySinceNanos;
+    private boolean isHealthy = true;
+
+    public FailureDetector(
+            NodeRuntime runtime,
+            Topology topology,
+            Messenger messenger,
+            BooleanSupplier isWalStalled,
+            int incarnation) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.messenger = messenger;
+        this.isWalStalled = isWalStalled;
+        this.incarnation = incarnation;
+        lastCheckNanos = runtime.getNowNanos();
+        healthySinceNanos = lastCheckNanos;
+    }
+
+    /** Returns whether this node has a two-way majority in some shard, and a working WAL. */
+    public boolean isHealthy() {
+        return isHealthy;
+    }
+
+    /** Returns whether this node has been healthy for so long that its peers have stopped suspecting it. */
+    public boolean isStable() {
+        return isHealthy
+                && runtime.getNowNanos() - healthySinceNanos
+                        > runtime.intervals().leaseNanos();
+    }
+
+    /** Updates the suspicions and sends a heartbeat to each peer. Called once per tick. */
+    public void sendHeartbeats() {
+        long nowNanos = runtime.getNowNanos();
+        updateSuspicions(nowNanos);
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setSentNanos(nowNanos)
+                .setIsHealthy(isHealthy)
+                .setIsDiskFull(runtime.environment().storage().isDiskFull())
+                .addAllRoundTripMicros(Collections.nCopies(topology.getSiteCount(), 0));
+        for (Peer peer : topology.getPeers()) {
+            if (peer.isLinked) {
+                heartbeat.addLinkedMemberIds(peer.getMemberId());
+            }
+            if (peer.getRoundTripMicros() > 0) {
+                heartbeat.setRoundTripMicros(peer.getSite(), peer.getRoundTripMicros());
+            }
+        }
+        NodeMessage message = NodeMessage.newBuilder().setHeartbeat(heartbeat).build();
+        for (Peer peer : topology.getPeers()) {
+            messenger.sendToMember(peer.getMemberId(), Lane.CONTROL, message);
+            if (!peer.isLinked) {
+                messenger.probeDirectLink(peer, message);
+            }
+        }
+    }
+
+    private void updateSuspicions(long nowNanos) {
+        Intervals intervals = runtime.intervals();
+        if (nowNanos - lastCheckNanos > intervals.getSuspicionNanos()) {
+            healthySinceNanos = nowNanos; // This process was paused, so its peers suspect it.
+        }
+        lastCheckNanos = nowNanos;
+        for (Peer peer : topology.getPeers()) {
+            updateSuspicion(peer, nowNanos);
+        }
+        if (voterSetsVersion != topology.getShardMap().getVersion()) {
+            voterSetsVersion = topology.getShardMap().getVersion();
+            voterSets = topology.listVoterSets();
+        }
+        // Silence alone decides here. If reports counted, nodes that report each other unhealthy would never recover.
+        Predicate<Peer> isReachable = peer -> nowNanos - peer.lastReplyNanos <= intervals.getSuspicionNanos();
+        boolean hasMajority = voterSets.isEmpty()
+                || voterSets.stream()
+                        .anyMatch(
+                                voters -> SiteSets.countSites(voters.selectSites(isReachable)) >= voters.getMajority());
+        isHealthy = hasMajority && !isWalStalled.getAsBoolean();
+        if (!isHealthy) {
+            healthySinceNanos = nowNanos;
+        }
+    }
+
+    private void updateSuspicion(Peer peer, long nowNanos) {
+        Intervals intervals = runtime.intervals();
+        peer.isLinked = nowNanos - peer.lastDirectReplyNanos <= intervals.getLinkTimeoutNanos();
+        peer.isResponsive = nowNanos - peer.lastReplyNanos <= intervals.getLinkTimeoutNanos();
+        peer.isSuspected =
+                nowNanos - peer.lastReplyNanos > intervals.getSuspicionNanos() || !peer.lastHeartbeat.getIsHealthy();
+        if (!peer.isSuspected) {
+            peer.lastUnsuspectedNanos = nowNanos;
+        }
+    }
+
+    public void handleHeartbeat(Peer peer, Heartbeat heartbeat, Frame frame) {
+        peer.lastHeartbeat = heartbeat;
+        HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
+                .setSentNanos(heartbeat.getSentNanos())
+                .setIncarnation(frame.getSenderIncarnation())
+                .setWasDirect(frame.getRoute() == Route.DIRECT);
+        messenger.sendToMember(
+                peer.getMemberId(),
+                Lane.CONTROL,
+                NodeMessage.newBuilder().setHeartbeatReply(reply).build());
+    }
+
+    public void handleHeartbeatReply(Peer peer, HeartbeatReply reply) {
+        long nowNanos = runtime.getNowNanos();
+        long roundTripNanos = nowNanos - reply.getSentNanos();
+        if (reply.getIncarnation() != incarnation
+                || roundTripNanos > runtime.intervals().getSuspicionNanos()) {
+            return;
+        }
+        peer.lastReplyNanos = nowNanos;
+        if (reply.getWasDirect()) {
+            peer.lastDirectReplyNanos = nowNanos;
+            peer.minRoundTripNanos = Math.min(peer.minRoundTripNanos, roundTripNanos);
+        }
+        updateSuspicion(peer, nowNanos);
+    }
+}

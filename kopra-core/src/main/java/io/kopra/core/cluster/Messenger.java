@@ -1,0 +1,219 @@
+package io.kopra.core.cluster;
+
+import io.kopra.api.proto.Member;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.Route;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects outgoing messages into one frame per member and lane, and relays frames around a broken link. A group
+ * message to this node's own site is delivered in the same iteration, so that a leader is its own acceptor.
+ */
+public final class Messenger {
+    /** A frame is sent when it reaches this size, without waiting for the end of the iteration. */
+    private static final int TARGET_FRAME_BYTES = 1 << 20;
+
+    /** A message of this size goes on the bulk lane, where it delays no small one. */
+    private static final int BULK_MESSAGE_BYTES = 256 << 10;
+
+    /** The unsent messages for one member on one lane. */
+    private static final class Channel {
+        final int memberId;
+        final Lane lane;
+        Frame.@Nullable Builder frame;
+        int frameBytes;
+        long dueNanos;
+        long attachedMapVersion;
+        boolean isQueued;
+
+        Channel(int memberId, Lane lane, long attachedMapVersion) {
+            this.memberId = memberId;
+            this.lane = lane;
+            this.attachedMapVersion = attachedMapVersion;
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Supplier<Frame.Builder> headerFactory;
+    private final Map<Lane, Map<Integer, Channel>> channels = new EnumMap<>(Lane.class);
+    private final List<Channel> queuedChannels = new ArrayList<>();
+    private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
+    private final ArrayDeque<GroupMessage> localMessages = new ArrayDeque<>();
+
+    /** {@code headerFactory} returns a frame with the fields that describe the sender. */
+    public Messenger(NodeRuntime runtime, Topology topology, Supplier<Frame.Builder> headerFactory) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.headerFactory = headerFactory;
+        for (Lane lane : Lane.values()) {
+            channels.put(lane, new HashMap<>());
+        }
+    }
+
+    public static Lane selectLane(int messageBytes) {
+        return messageBytes >= BULK_MESSAGE_BYTES ? Lane.BULK : Lane.LIVE;
+    }
+
+    /** Sends {@code message} to the voters of {@code sites} at the end of this iteration. */
+    public void sendToSites(VoterSet voters, int sites, Lane lane, GroupMessage message) {
+        enqueueForSites(voters, sites, lane, message, 0);
+    }
+
+    public void sendToSite(VoterSet voters, int site, Lane lane, GroupMessage message) {
+        enqueueForSites(voters, SiteSets.of(site), lane, message, 0);
+    }
+
+    /** Sends a message that no client waits for. It joins the next frame, or leaves after the linger time. */
+    public void sendLazily(VoterSet voters, int sites, GroupMessage message) {
+        enqueueForSites(voters, sites, Lane.LIVE, message, runtime.intervals().getLingerNanos());
+    }
+
+    private void enqueueForSites(VoterSet voters, int sites, Lane lane, GroupMessage message, long lingerNanos) {
+        for (int rest = sites & voters.getVotingSites(); rest != 0; rest &= rest - 1) {
+            int site = Integer.numberOfTrailingZeros(rest);
+            if (site == topology.getSite()) {
+                localMessages.add(message);
+            } else {
+                reserveFrame(voters.getMemberId(site), lane, message.getSerializedSize(), lingerNanos)
+                        .addGroupMessages(message);
+            }
+        }
+    }
+
+    public void sendToMember(int memberId, Lane lane, NodeMessage message) {
+        reserveFrame(memberId, lane, message.getSerializedSize(), 0).addNodeMessages(message);
+    }
+
+    private Frame.Builder reserveFrame(int memberId, Lane lane, int messageBytes, long lingerNanos) {
+        Map<Integer, Channel> laneChannels = Objects.requireNonNull(channels.get(lane));
+        Channel channel = laneChannels.get(memberId);
+        if (channel == null) {
+            channel = new Channel(memberId, lane, topology.getShardMap().getVersion());
+            laneChannels.put(memberId, channel);
+        }
+        if (channel.frameBytes + messageBytes > TARGET_FRAME_BYTES) {
+            sendFrame(channel);
+        }
+        if (channel.frame == null) {
+            channel.frame = headerFactory.get();
+            channel.dueNanos = runtime.getNowNanos() + lingerNanos;
+        } else if (lingerNanos == 0) {
+            channel.dueNanos = 0;
+        }
+        if (!channel.isQueued) {
+            channel.isQueued = true;
+            queuedChannels.add(channel);
+        }
+        channel.frameBytes += messageBytes;
+        return channel.frame;
+    }
+
+    public @Nullable GroupMessage pollLocalMessage() {
+        return localMessages.poll();
+    }
+
+    /** Sends the frames that are due by {@code dueNanos}, and returns when the next one is. */
+    public long flushFrames(long dueNanos) {
+        long nextDueNanos = Long.MAX_VALUE;
+        for (Channel channel : queuedChannels) {
+            if (channel.dueNanos <= dueNanos) {
+                sendFrame(channel);
+                channel.isQueued = false;
+            } else {
+                nextDueNanos = Math.min(nextDueNanos, channel.dueNanos);
+            }
+        }
+        queuedChannels.removeIf(channel -> !channel.isQueued);
+        return nextDueNanos;
+    }
+
+    private void sendFrame(Channel channel) {
+        Frame.Builder frame = channel.frame;
+        channel.frame = null;
+        channel.frameBytes = 0;
+        Member receiver = topology.findMember(channel.memberId);
+        if (frame == null || receiver == null) {
+            return;
+        }
+        // The first frame after a change carries the new map, so that the receiver need not drop it.
+        if (channel.attachedMapVersion < frame.getShardMapVersion()) {
+            channel.attachedMapVersion = frame.getShardMapVersion();
+            frame.setShardMap(topology.getShardMap());
+        }
+        Peer relay = findRelay(channel.memberId);
+        frame.setReceiverMemberId(channel.memberId);
+        if (relay != null) {
+            frame.setRoute(Route.TO_RELAY).setRelayLane(channel.lane.name());
+        }
+        transmitFrame(relay == null ? receiver : relay.getMember(), channel.lane, frame);
+    }
+
+    /** Returns the nearest peer with a direct link to both ends, if the direct link to a peer is down. */
+    private @Nullable Peer findRelay(int memberId) {
+        Peer receiver = topology.findPeer(memberId);
+        if (receiver == null || receiver.isLinked) {
+            return null;
+        }
+        return topology.getPeers().stream()
+                .filter(peer -> peer.isLinked
+                        && peer.lastHeartbeat.getLinkedMemberIdsList().contains(memberId))
+                .min(Comparator.comparingLong(peer -> peer.minRoundTripNanos))
+                .orElse(null);
+    }
+
+    /** Sends {@code message} over the direct link to a peer that is otherwise reached through a relay. */
+    void probeDirectLink(Peer peer, NodeMessage message) {
+        if (findRelay(peer.getMemberId()) != null) {
+            Frame.Builder frame = headerFactory.get().setReceiverMemberId(peer.getMemberId());
+            transmitFrame(peer.getMember(), Lane.CONTROL, frame.addNodeMessages(message));
+        }
+    }
+
+    /** Answers a frame from another map version: with this node's map if it is newer, or else with just its version. */
+    public void exchangeShardMaps(Frame frame) {
+        long nowNanos = runtime.getNowNanos();
+        nextExchangeNanosByAddress.values().removeIf(nextNanos -> nextNanos <= nowNanos);
+        if (nextExchangeNanosByAddress.putIfAbsent(
+                        frame.getSenderAddress(), nowNanos + runtime.intervals().getTickNanos())
+                == null) {
+            Frame.Builder reply = headerFactory.get();
+            if (frame.getShardMapVersion() < reply.getShardMapVersion()) {
+                reply.setShardMap(topology.getShardMap());
+            }
+            runtime.environment().network().sendFrame(frame.getSenderAddress(), Lane.CONTROL, reply.build());
+        }
+    }
+
+    /** Passes on a frame that another node could not deliver itself. */
+    public void relayFrame(Frame frame) {
+        Member receiver = topology.findMember(frame.getReceiverMemberId());
+        if (receiver != null) {
+            runtime.events().countEvent(EventCounts.Event.RELAYED_FRAMES);
+            transmitFrame(
+                    receiver,
+                    Lane.valueOf(frame.getRelayLane()),
+                    frame.toBuilder().setRoute(Route.FROM_RELAY));
+        }
+    }
+
+    private void transmitFrame(Member receiver, Lane lane, Frame.Builder frame) {
+        runtime.events().countEvent(EventCounts.Event.SENT_FRAMES);
+        runtime.environment().network().sendFrame(receiver.getAddress(), lane, frame.build());
+    }
+}

@@ -1,0 +1,57 @@
+package io.kopra.core.cluster;
+
+import io.kopra.api.proto.Member;
+import io.kopra.core.proto.Heartbeat;
+
+/** A member that shares a shard with this node, and what this node has observed of it. */
+public final class Peer {
+    private final Member member;
+
+    // Maintained by FailureDetector.
+    boolean isSuspected;
+    boolean isLinked = true;
+    boolean isResponsive = true;
+    long lastReplyNanos;
+    long lastDirectReplyNanos;
+    long minRoundTripNanos = Long.MAX_VALUE;
+    long lastUnsuspectedNanos;
+    Heartbeat lastHeartbeat = Heartbeat.newBuilder().setIsHealthy(true).build();
+
+    Peer(Member member, long nowNanos) {
+        this.member = member;
+        lastReplyNanos = nowNanos;
+        lastDirectReplyNanos = nowNanos;
+        lastUnsuspectedNanos = nowNanos;
+    }
+
+    public Member getMember() {
+        return member;
+    }
+
+    public int getMemberId() {
+        return member.getMemberId();
+    }
+
+    public int getSite() {
+        return member.getSite();
+    }
+
+    /** Returns whether the peer is silent, or reports that it has no majority or a stalled WAL. */
+    public boolean isSuspected() {
+        return isSuspected;
+    }
+
+    /** Returns whether messages from this node reach the peer without a relay. */
+    public boolean isLinked() {
+        return isLinked;
+    }
+
+    public long getLastUnsuspectedNanos() {
+        return lastUnsuspectedNanos;
+    }
+
+    /** Returns the shortest round trip observed, or 0 if there was none. */
+    public int getRoundTripMicros() {
+        return minRoundTripNanos == Long.MAX_VALUE ? 0 : (int) Math.max(1, minRoundTripNanos / 1000);
+    }
+}

@@ -1,0 +1,133 @@
+package io.kopra.core.cluster;
+
+import io.kopra.api.Shards;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.runtime.SiteSets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** This node's view of the shard map. */
+public final class Topology {
+    private final int memberId;
+    private final int site;
+    private final Map<Integer, Member> membersById = new HashMap<>();
+    private Map<Integer, Peer> peersById = new LinkedHashMap<>();
+    private ShardMap shardMap;
+    /** By shard, or null if this node does not store it. Shards with the same voters share one instance. */
+    private @Nullable VoterSet[] voterSets = new VoterSet[0];
+
+    public Topology(ShardMap shardMap, int memberId, int site, long nowNanos) {
+        this.shardMap = shardMap;
+        this.memberId = memberId;
+        this.site = site;
+        adoptShardMap(shardMap, nowNanos);
+    }
+
+    /** Replaces the map, and keeps the observations of peers that remain. */
+    public void adoptShardMap(ShardMap newShardMap, long nowNanos) {
+        shardMap = newShardMap;
+        membersById.clear();
+        shardMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
+        Map<Integer, Peer> previousPeers = peersById;
+        peersById = new LinkedHashMap<>();
+        voterSets = new VoterSet[shardMap.getShardsCount()];
+        Map<Shard, VoterSet> distinctSets = new HashMap<>();
+        for (int shard = 0; shard < voterSets.length; shard++) {
+            Shard record = shardMap.getShards(shard);
+            if (record.getMemberIds(site) == memberId) {
+                voterSets[shard] =
+                        distinctSets.computeIfAbsent(record, _ -> createVoterSet(record, previousPeers, nowNanos));
+            }
+        }
+    }
+
+    private VoterSet createVoterSet(Shard record, Map<Integer, Peer> previousPeers, long nowNanos) {
+        @Nullable Peer[] peers = new Peer[record.getMemberIdsCount()];
+        for (int peerSite = 0; peerSite < peers.length; peerSite++) {
+            if (peerSite != site) {
+                peers[peerSite] = peersById.computeIfAbsent(record.getMemberIds(peerSite), id -> {
+                    Member member = Objects.requireNonNull(membersById.get(id));
+                    Peer previous = previousPeers.get(id);
+                    return previous != null && previous.getMember().equals(member)
+                            ? previous
+                            : new Peer(member, nowNanos);
+                });
+            }
+        }
+        return new VoterSet(record, site, peers);
+    }
+
+    public ShardMap getShardMap() {
+        return shardMap;
+    }
+
+    public int getMemberId() {
+        return memberId;
+    }
+
+    /** Returns the site of this node. */
+    public int getSite() {
+        return site;
+    }
+
+    public int getSiteCount() {
+        return shardMap.getSitesCount();
+    }
+
+    public int getMajority() {
+        return getSiteCount() / 2 + 1;
+    }
+
+    public String getSiteName(int siteIndex) {
+        return shardMap.getSites(siteIndex).getName();
+    }
+
+    /** Returns the sites that may hold rows. */
+    public int getStorageSites() {
+        int sites = 0;
+        for (int index = 0; index < getSiteCount(); index++) {
+            sites |= shardMap.getSites(index).getIsWitnessOnly() ? 0 : SiteSets.of(index);
+        }
+        return sites;
+    }
+
+    public int computeShard(String groupId) {
+        return Shards.computeShard(groupId, voterSets.length);
+    }
+
+    public @Nullable Member findMember(int id) {
+        return membersById.get(id);
+    }
+
+    public @Nullable Peer findPeer(int id) {
+        return peersById.get(id);
+    }
+
+    public Collection<Peer> getPeers() {
+        return peersById.values();
+    }
+
+    /** Returns the voters of {@code shard}, or null if this node is not its site's member. */
+    public @Nullable VoterSet findVoters(int shard) {
+        return voterSets[shard];
+    }
+
+    /** Returns the voters of {@code shard}, or null if this node does not vote there, as while it is joining. */
+    public @Nullable VoterSet findVotersIfVoting(int shard) {
+        VoterSet voters = voterSets[shard];
+        return voters != null && voters.isVoting(site) ? voters : null;
+    }
+
+    /** Returns the distinct voter sets that include this node. */
+    public List<VoterSet> listVoterSets() {
+        return Arrays.stream(voterSets).filter(Objects::nonNull).distinct().toList();
+    }
+}

@@ -1,0 +1,112 @@
+package io.kopra.core.cluster;
+
+import io.kopra.api.proto.Shard;
+import io.kopra.core.proto.Heartbeat;
+import io.kopra.core.runtime.SiteSets;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The voters of a shard in one epoch, one for each site, as seen from one of them. */
+public final class VoterSet {
+    private final Shard record;
+    private final int ownSite;
+    private final @Nullable Peer[] peers;
+
+    VoterSet(Shard record, int ownSite, @Nullable Peer[] peers) {
+        this.record = record;
+        this.ownSite = ownSite;
+        this.peers = peers;
+    }
+
+    public long getEpoch() {
+        return record.getEpoch();
+    }
+
+    public int getSiteCount() {
+        return peers.length;
+    }
+
+    public int getMajority() {
+        return peers.length / 2 + 1;
+    }
+
+    public int getMemberId(int site) {
+        return record.getMemberIds(site);
+    }
+
+    /** Returns the member of {@code site}, or null for this node's own site. */
+    public @Nullable Peer findPeer(int site) {
+        return peers[site];
+    }
+
+    public boolean isVoting(int site) {
+        return !SiteSets.contains(record.getJoiningSites(), site);
+    }
+
+    public int getVotingSites() {
+        return (SiteSets.of(peers.length) - 1) & ~record.getJoiningSites();
+    }
+
+    /** Returns the voting sites that are this node or an unsuspected peer. */
+    public int getLiveSites() {
+        return selectSites(peer -> !peer.isSuspected);
+    }
+
+    public boolean hasLiveMajority() {
+        return SiteSets.countSites(getLiveSites()) >= getMajority();
+    }
+
+    /** Returns whether a majority has replied lately. This turns false well before {@link #hasLiveMajority}. */
+    public boolean hasResponsiveMajority() {
+        return SiteSets.countSites(selectSites(peer -> peer.isResponsive)) >= getMajority();
+    }
+
+    /** Returns the live sites that have free disk space. */
+    public int getWritableSites(boolean isOwnDiskFull) {
+        int sites = selectSites(peer -> !peer.isSuspected && !peer.lastHeartbeat.getIsDiskFull());
+        return isOwnDiskFull ? SiteSets.remove(sites, ownSite) : sites;
+    }
+
+    public boolean hasWritableMajority(boolean isOwnDiskFull) {
+        return SiteSets.countSites(getWritableSites(isOwnDiskFull)) >= getMajority();
+    }
+
+    /** Returns the voting sites that are this node or a peer that matches {@code filter}. */
+    public int selectSites(Predicate<Peer> filter) {
+        int sites = 0;
+        for (int site = 0; site < peers.length; site++) {
+            Peer peer = peers[site];
+            sites |= peer == null || filter.test(peer) ? SiteSets.of(site) : 0;
+        }
+        return sites & getVotingSites();
+    }
+
+    /** Returns the measured round trip between two sites, or {@link Integer#MAX_VALUE} if it is unknown. */
+    public int getRoundTripMicros(int fromSite, int toSite) {
+        if (fromSite == toSite) {
+            return 0;
+        }
+        Peer from = peers[fromSite];
+        int micros;
+        if (from == null) {
+            micros = Objects.requireNonNull(peers[toSite]).getRoundTripMicros();
+        } else {
+            Heartbeat report = from.lastHeartbeat;
+            micros = toSite < report.getRoundTripMicrosCount() ? report.getRoundTripMicros(toSite) : 0;
+        }
+        return micros == 0 ? Integer.MAX_VALUE : micros;
+    }
+
+    /** Returns the site among {@code candidates} that is nearest to {@code fromSite}, or -1 if there is none. */
+    public int findNearestSite(int fromSite, int candidates) {
+        int nearest = -1;
+        for (int site = 0; site < peers.length; site++) {
+            if (SiteSets.contains(candidates, site)
+                    && (nearest < 0 || getRoundTripMicros(fromSite, site) < getRoundTripMicros(fromSite, nearest))) {
+                nearest = site;
+            }
+        }
+        return nearest;
+    }
+}

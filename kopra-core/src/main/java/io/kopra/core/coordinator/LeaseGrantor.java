@@ -1,0 +1,126 @@
+package io.kopra.core.coordinator;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.LeaseReply;
+import io.kopra.core.proto.LeaseRequest;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.runtime.EventCounts;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Answers lease requests with the change list and a grant, and remembers how long each grant lasts. */
+public final class LeaseGrantor {
+    private static final class Holder {
+        long grantedUntilNanos;
+        long lastGrantingReplyId;
+        long cursor;
+        boolean isReadingStore;
+    }
+
+    private final NodeContext context;
+    private final ChangeLog changeLog;
+    private final Map<Integer, Holder> holders = new HashMap<>();
+    /** By site, the end of the grants that are not attributed to its current voters. */
+    private final long[] formerGrantsUntilNanos;
+
+    private long lastReplyId;
+
+    /** {@code maxLeaseNanos} is the longest duration that an earlier incarnation may have just granted. */
+    public LeaseGrantor(NodeContext context, ChangeLog changeLog, long maxLeaseNanos) {
+        this.context = context;
+        this.changeLog = changeLog;
+        formerGrantsUntilNanos = new long[context.topology().getSiteCount()];
+        Arrays.fill(formerGrantsUntilNanos, context.getNowNanos() + maxLeaseNanos);
+        lastReplyId = (long) context.incarnation() << 40;
+    }
+
+    public void handleRequest(Peer peer, int peerIncarnation, LeaseRequest request) {
+        Holder holder = getHolder(peer.getMemberId());
+        holder.cursor = request.getCursor();
+        changeLog.trimStoredChanges(peer.getMemberId(), request.getDurableCursor());
+        if (!holder.isReadingStore) {
+            LeaseReply.Builder reply = LeaseReply.newBuilder()
+                    .setSentNanos(request.getSentNanos())
+                    .setHolderIncarnation(peerIncarnation)
+                    .setCursor(request.getCursor());
+            continueReply(peer, request, reply);
+        }
+    }
+
+    /** Adds stored changes to {@code reply} until the page is full or none is left, then sends it. */
+    private void continueReply(Peer peer, LeaseRequest request, LeaseReply.Builder reply) {
+        if (!changeLog.hasStoredChanges(peer, reply.getCursor())) {
+            finishReply(peer, request, reply);
+            return;
+        }
+        Holder holder = getHolder(peer.getMemberId());
+        holder.isReadingStore = true;
+        changeLog.readStoredChanges(peer, reply.getCursor(), page -> {
+            holder.isReadingStore = false;
+            reply.setCursor(page.cursor()).getChangesBuilder().addAllChanges(page.changes());
+            if (page.isLast()) {
+                continueReply(peer, request, reply);
+            } else {
+                sendReply(peer, reply.setHasMore(true).setReplyId(++lastReplyId));
+            }
+        });
+    }
+
+    /** Lists the recent changes and grants, in one step, so that no accept falls between the list and the grant. */
+    private void finishReply(Peer peer, LeaseRequest request, LeaseReply.Builder reply) {
+        Holder holder = getHolder(peer.getMemberId());
+        reply.getChangesBuilder()
+                .addAllChanges(
+                        changeLog.listRecentChanges(peer, reply.getHolderIncarnation(), request.getReaderCursor()));
+        reply.setReplyId(++lastReplyId)
+                .setCursor(changeLog.getSettledSequence())
+                .setReaderCursor(changeLog.getLastSequence());
+        // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
+        if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId) {
+            long leaseNanos = context.getIntervals().leaseNanos();
+            holder.lastGrantingReplyId = lastReplyId;
+            holder.grantedUntilNanos = context.getNowNanos() + leaseNanos;
+            reply.setGrantNanos(leaseNanos)
+                    .setShardMapVersion(context.topology().getShardMap().getVersion());
+        }
+        sendReply(peer, reply);
+    }
+
+    private void sendReply(Peer peer, LeaseReply.Builder reply) {
+        NodeMessage message = NodeMessage.newBuilder().setLeaseReply(reply).build();
+        context.runtime()
+                .events()
+                .countEvents(
+                        EventCounts.Event.LISTED_CHANGES, reply.getChanges().getChangesCount());
+        context.messenger().sendToMember(peer.getMemberId(), reply.getHasMore() ? Lane.BULK : Lane.CONTROL, message);
+    }
+
+    /** Returns how long a grant that this node has issued so far can still be used at {@code site}. */
+    public long getGrantLeftNanos(VoterSet voters, int site) {
+        long untilNanos = formerGrantsUntilNanos[site];
+        if (voters.isVoting(site)) {
+            untilNanos = Math.max(untilNanos, getHolder(voters.getMemberId(site)).grantedUntilNanos);
+        }
+        return Math.max(0, untilNanos - context.getNowNanos());
+    }
+
+    /** Counts the grants to a member that has lost a shard as grants to its site. */
+    public void handleReplacedMember(int site, int memberId) {
+        formerGrantsUntilNanos[site] = Math.max(formerGrantsUntilNanos[site], getHolder(memberId).grantedUntilNanos);
+        if (context.topology().findMember(memberId) == null) {
+            changeLog.trimStoredChanges(memberId, Long.MAX_VALUE);
+        }
+    }
+
+    public boolean hasChangeBacklog(Peer peer) {
+        return changeLog.hasBacklog(peer, getHolder(peer.getMemberId()).cursor);
+    }
+
+    private Holder getHolder(int memberId) {
+        return holders.computeIfAbsent(memberId, _ -> new Holder());
+    }
+}

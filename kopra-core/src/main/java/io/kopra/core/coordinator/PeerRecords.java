@@ -1,0 +1,78 @@
+package io.kopra.core.coordinator;
+
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.PeerRecord;
+import io.kopra.core.replica.BatchWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The node's durable record, which holds what it must remember of each peer across a restart. */
+public final class PeerRecords {
+    private final BatchWriter batches;
+    private final Topology topology;
+    private final NodeRecord identity;
+    private final Map<Integer, PeerRecord.Builder> records = new TreeMap<>();
+    private Map<Integer, Long> durableCursors = new HashMap<>();
+    private boolean isChanged;
+
+    public PeerRecords(BatchWriter batches, Topology topology, NodeRecord nodeRecord) {
+        this.batches = batches;
+        this.topology = topology;
+        identity = nodeRecord.toBuilder().clearPeers().build();
+        for (PeerRecord record : nodeRecord.getPeersList()) {
+            records.put(record.getMemberId(), record.toBuilder());
+            durableCursors.put(record.getMemberId(), record.getCursor());
+        }
+    }
+
+    public PeerRecord getRecord(int memberId) {
+        return getBuilder(memberId).build();
+    }
+
+    long getDurableCursor(int memberId) {
+        return durableCursors.getOrDefault(memberId, 0L);
+    }
+
+    /** Notes that the marks for the peer's changes through {@code cursor} are in the WAL, or in its open batch. */
+    void advanceCursor(int memberId, long cursor) {
+        PeerRecord.Builder record = getBuilder(memberId);
+        if (cursor > record.getCursor()) {
+            record.setCursor(cursor);
+            isChanged = true;
+        }
+    }
+
+    /** Notes how far the sender of {@code frame} has got, so that a rollback of its disk can be detected. */
+    public void noteProgress(Frame frame) {
+        PeerRecord.Builder record = getBuilder(frame.getSenderMemberId());
+        if (frame.getSenderIncarnation() > record.getIncarnation()
+                || frame.getSyncedSequence() > record.getSyncedSequence()) {
+            record.setIncarnation(Math.max(record.getIncarnation(), frame.getSenderIncarnation()));
+            record.setSyncedSequence(Math.max(record.getSyncedSequence(), frame.getSyncedSequence()));
+            isChanged = true;
+        }
+    }
+
+    public void saveChanges() {
+        if (!isChanged) {
+            return;
+        }
+        isChanged = false;
+        records.keySet().removeIf(memberId -> topology.findMember(memberId) == null);
+        NodeRecord.Builder nodeRecord = identity.toBuilder();
+        Map<Integer, Long> savedCursors = new HashMap<>();
+        records.forEach((memberId, record) -> {
+            nodeRecord.addPeers(record.build());
+            savedCursors.put(memberId, record.getCursor());
+        });
+        batches.saveNodeRecord(nodeRecord.build());
+        batches.runAfterLazySync(() -> durableCursors = savedCursors);
+    }
+
+    private PeerRecord.Builder getBuilder(int memberId) {
+        return records.computeIfAbsent(memberId, id -> PeerRecord.newBuilder().setMemberId(id));
+    }
+}

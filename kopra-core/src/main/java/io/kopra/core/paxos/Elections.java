@@ -1,0 +1,162 @@
+package io.kopra.core.paxos;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Prepare;
+import io.kopra.core.proto.Promise;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The candidate's side of the protocol: collects promises, and adopts the log that may hold committed entries. */
+public final class Elections {
+    private static final class Election {
+        final Ballot ballot;
+        final long epoch;
+        final boolean expectsWrite;
+        final Map<Integer, Promise> promisesBySite = new TreeMap<>();
+        long sentNanos;
+
+        Election(Ballot ballot, long epoch, boolean expectsWrite) {
+            this.ballot = ballot;
+            this.epoch = epoch;
+            this.expectsWrite = expectsWrite;
+        }
+    }
+
+    private final NodeContext context;
+    private final Replicator replicator;
+    private final ActiveGroups<Election> elections = new ActiveGroups<>();
+
+    public Elections(NodeContext context, Replicator replicator) {
+        this.context = context;
+        this.replicator = replicator;
+    }
+
+    /** Tries to become the group's leader, unless this node is it or is already trying. The replica must have rows. */
+    public void startElection(Replica replica, boolean expectsWrite) {
+        if (context.isLeading(replica) || isRunning(replica)) {
+            return;
+        }
+        Ballot ballot = context.createBallot(replica.getPromisedBallot().getRound() + 1);
+        Election election = new Election(ballot, context.getVoters(replica).getEpoch(), expectsWrite);
+        context.countEvent(EventCounts.Event.ELECTIONS);
+        context.replicas().logPromiseIfHigher(replica, ballot);
+        elections.putState(replica, election);
+        sendPrepare(replica, election);
+    }
+
+    public boolean isRunning(Replica replica) {
+        return findElection(replica) != null;
+    }
+
+    /** Returns the group's election, after dropping it if it can no longer succeed. */
+    private @Nullable Election findElection(Replica replica) {
+        Election election = elections.findState(replica);
+        if (election == null) {
+            return null;
+        }
+        VoterSet voters = context.findVoters(replica);
+        if (voters == null
+                || voters.getEpoch() != election.epoch
+                || !voters.hasLiveMajority()
+                || !replica.hasRows()
+                || !Ballots.isSame(election.ballot, replica.getPromisedBallot())) {
+            finishElection(replica);
+            return null;
+        }
+        return election;
+    }
+
+    private void finishElection(Replica replica) {
+        elections.removeState(replica);
+        context.replicas().markChanged(replica);
+    }
+
+    private void sendPrepare(Replica replica, Election election) {
+        election.sentNanos = context.getNowNanos();
+        int sites = SiteSets.ALL;
+        for (int site : election.promisesBySite.keySet()) {
+            sites = SiteSets.remove(sites, site);
+        }
+        Prepare.Builder prepare =
+                Prepare.newBuilder().setBallot(election.ballot).setCommitPosition(replica.getCommitPosition());
+        context.messenger()
+                .sendToSites(
+                        context.getVoters(replica),
+                        sites,
+                        Lane.LIVE,
+                        context.createMessage(replica).setPrepare(prepare).build());
+    }
+
+    public void handlePromise(Replica replica, int site, Promise promise) {
+        Election election = findElection(replica);
+        if (election != null && Ballots.isSame(election.ballot, promise.getBallot())) {
+            election.promisesBySite.put(site, promise);
+            advanceElection(replica);
+        }
+    }
+
+    /** Takes the lead once a majority has promised, and this replica has every entry that they know to be committed. */
+    public void advanceElection(Replica replica) {
+        Election election = findElection(replica);
+        if (election == null) {
+            return;
+        }
+        VoterSet voters = context.getVoters(replica);
+        Mark highestEnd = replica.getLogEnd();
+        Promise highest = null;
+        int usableCount = 0;
+        for (Promise promise : election.promisesBySite.values()) {
+            if (promise.getCommitPosition() <= replica.getCommitPosition()) {
+                usableCount++;
+                Mark logEnd = Ballots.createMark(
+                        promise.getAcceptedBallot(), promise.getCommitPosition() + promise.getTailCount());
+                if (!Ballots.selectHigherMark(highestEnd, logEnd).equals(highestEnd)) {
+                    highestEnd = logEnd;
+                    highest = promise;
+                }
+            }
+        }
+        if (usableCount < voters.getMajority()) {
+            return;
+        }
+        List<Entry> adoptedTail = highest == null
+                ? replica.copyEntriesFrom(replica.getCommitPosition() + 1)
+                : extractTail(replica, highest);
+        context.runtime().events().countEvents(EventCounts.Event.ADOPTED_ENTRIES, adoptedTail.size());
+        replicator.startLeading(replica, voters, adoptedTail, election.expectsWrite);
+        finishElection(replica);
+    }
+
+    private static List<Entry> extractTail(Replica replica, Promise promise) {
+        int committedCount =
+                (int) Math.min(replica.getCommitPosition() - promise.getCommitPosition(), promise.getTailCount());
+        return promise.getTailList().subList(committedCount, promise.getTailCount());
+    }
+
+    /** Called once per tick. */
+    public void retryElections() {
+        elections.visitStates((replica, election) -> {
+            if (!isRunning(replica)
+                    || context.getNowNanos() - election.sentNanos
+                            < context.getIntervals().getRetryNanos()) {
+                return;
+            }
+            // A repeated Prepare also makes a voter that is ahead send its committed entries again.
+            election.promisesBySite
+                    .values()
+                    .removeIf(promise -> promise.getCommitPosition() > replica.getCommitPosition());
+            sendPrepare(replica, election);
+        });
+    }
+}

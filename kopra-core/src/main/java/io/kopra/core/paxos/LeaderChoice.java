@@ -1,0 +1,63 @@
+package io.kopra.core.paxos;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.SiteSets;
+
+/** Chooses the site that should lead a group. Nodes with the same view choose the same site, so they do not compete. */
+public final class LeaderChoice {
+    public static final int NO_SITE = -1;
+
+    private final NodeContext context;
+    private final LeaseHolder leases;
+
+    public LeaderChoice(NodeContext context, LeaseHolder leases) {
+        this.context = context;
+        this.leases = leases;
+    }
+
+    /** Returns whether this node is the group's home, and is healthy and caught up enough to take the group back. */
+    public boolean canTakeBack(Replica replica, VoterSet voters) {
+        Placement placement = replica.getLatestPlacement();
+        return Placements.isAssigned(placement)
+                && placement.getHomeSite() == context.getSite()
+                && replica.hasRows()
+                && replica.getMark() == null
+                && !context.isDiskFull()
+                && context.detector().isStable()
+                && leases.hasMajorityGrant(voters);
+    }
+
+    /**
+     * Returns the site of the highest known ballot if it can lead; otherwise the first that can among the home and the
+     * other full sites in order of distance; otherwise any live site, since a demoted one may still have rows.
+     */
+    public int chooseLeaderSite(Replica replica, VoterSet voters, int declinedSites) {
+        int ownSite = context.getSite();
+        int liveSites = voters.getLiveSites() & context.topology().getStorageSites() & ~declinedSites;
+        if (!replica.hasRows()) {
+            liveSites = SiteSets.remove(liveSites, ownSite);
+        }
+        Placement placement = replica.getLatestPlacement();
+        boolean isAssigned = Placements.isAssigned(placement);
+        int candidates = preferSites(liveSites, isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL);
+        candidates = preferSites(candidates, voters.getWritableSites(context.isDiskFull()));
+        if (!context.detector().isHealthy()) {
+            candidates = preferSites(candidates, ~SiteSets.of(ownSite));
+        }
+        Ballot promised = replica.getPromisedBallot();
+        if (promised.getRound() > 0 && SiteSets.contains(candidates, promised.getSite())) {
+            return promised.getSite();
+        }
+        return voters.findNearestSite(isAssigned ? placement.getHomeSite() : ownSite, candidates);
+    }
+
+    private static int preferSites(int candidates, int preferredSites) {
+        return (candidates & preferredSites) == 0 ? candidates : candidates & preferredSites;
+    }
+}

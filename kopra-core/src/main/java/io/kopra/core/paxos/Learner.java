@@ -1,0 +1,150 @@
+package io.kopra.core.paxos;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.NodeContext;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.Fetch;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Learn;
+import io.kopra.core.proto.Skip;
+import io.kopra.core.replica.Activity;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCodec;
+import io.kopra.core.runtime.EventCounts;
+import java.util.function.Consumer;
+
+/** Copies committed entries between voters. Any voter can serve them; no ballot is needed to learn what is chosen. */
+public final class Learner {
+    /** A reply ends after the entry that brings it to this size. The receiver then asks for more. */
+    private static final int TARGET_REPLY_BYTES = 1 << 20;
+
+    /** Thousands of background fetches are in flight at once, so their replies are smaller. */
+    private static final int TARGET_BACKGROUND_REPLY_BYTES = 64 << 10;
+
+    private final NodeContext context;
+    private final Retention retention;
+
+    public Learner(NodeContext context, Retention retention) {
+        this.context = context;
+        this.retention = retention;
+    }
+
+    /** Asks {@code site} for the entries after the commit position, unless a recent request is still unanswered. */
+    public void fetchEntries(Replica replica, int site) {
+        if (tryStartFetch(replica)) {
+            sendFetch(replica, site, Fetch.newBuilder());
+        }
+    }
+
+    /** Returns whether a request for the group may be sent now, and if so holds back others for the retry time. */
+    public boolean tryStartFetch(Replica replica) {
+        Activity activity = replica.getActivity();
+        long nowNanos = context.getNowNanos();
+        if (nowNanos < activity.nextFetchNanos) {
+            return false;
+        }
+        activity.nextFetchNanos = nowNanos + context.getIntervals().getRetryNanos();
+        return true;
+    }
+
+    /** Adds the replica's state to {@code fetch}, and sends it. */
+    public void sendFetch(Replica replica, int site, Fetch.Builder fetch) {
+        fetch.setCommitPosition(replica.getCommitPosition())
+                .setLogEnd(replica.getLogEnd())
+                .setPromisedBallot(replica.getPromisedBallot());
+        context.countEvent(EventCounts.Event.FETCHES);
+        context.sendMessage(
+                replica,
+                site,
+                fetch.getIsBackground(),
+                context.createMessage(replica).setFetch(fetch).build());
+    }
+
+    /**
+     * Sends {@code site} the committed entries after {@code afterPosition} that are still retained. If they reach the
+     * commit position, calls {@code onComplete} with the lane that they took.
+     */
+    public void sendCommittedEntries(
+            Replica replica, int site, long afterPosition, boolean isBackground, Consumer<Lane> onComplete) {
+        long firstPosition = Math.max(afterPosition, replica.getStablePosition()) + 1;
+        long lastStoredPosition = replica.getFirstHeapPosition() - 1;
+        Learn.Builder learn = Learn.newBuilder().setFirstPosition(firstPosition).setIsBackground(isBackground);
+        if (firstPosition > lastStoredPosition) {
+            finishLearn(replica, site, learn, onComplete);
+            return;
+        }
+        ByteString groupKey = replica.createGroupKey();
+        int maxBytes = getTargetBytes(learn);
+        replica.pin();
+        context.runtime()
+                .queryStore(
+                        snapshot -> ReplicaCodec.loadEntries(
+                                snapshot, groupKey, firstPosition, lastStoredPosition, maxBytes),
+                        entries -> {
+                            replica.unpin();
+                            finishLearn(replica, site, learn.addAllEntries(entries), onComplete);
+                        });
+    }
+
+    private void finishLearn(Replica replica, int site, Learn.Builder learn, Consumer<Lane> onComplete) {
+        long nextPosition = learn.getFirstPosition() + learn.getEntriesCount();
+        long byteCount = learn.getEntriesList().stream()
+                .mapToLong(Entry::getSerializedSize)
+                .sum();
+        while (nextPosition >= replica.getFirstHeapPosition()
+                && nextPosition <= replica.getCommitPosition()
+                && byteCount < getTargetBytes(learn)) {
+            Entry entry = replica.getEntry(nextPosition++);
+            learn.addEntries(entry);
+            byteCount += entry.getSerializedSize();
+        }
+        learn.setCommitPosition(replica.getCommitPosition())
+                .setStablePosition(replica.getStablePosition())
+                .setPromisedBallot(replica.getPromisedBallot());
+        if (learn.getFirstPosition() > 1) {
+            learn.setState(replica.getState());
+        }
+        Lane lane = context.sendMessage(
+                replica,
+                site,
+                learn.getIsBackground(),
+                context.createMessage(replica).setLearn(learn).build());
+        if (nextPosition > replica.getCommitPosition()) {
+            onComplete.accept(lane);
+        }
+    }
+
+    private static int getTargetBytes(Learn.Builder learn) {
+        return learn.getIsBackground() ? TARGET_BACKGROUND_REPLY_BYTES : TARGET_REPLY_BYTES;
+    }
+
+    public void handleLearn(Replica replica, int site, Learn learn) {
+        long commitPosition = replica.getCommitPosition();
+        long lastSkipped = learn.getFirstPosition() - 1;
+        if (lastSkipped + learn.getEntriesCount() <= commitPosition
+                || context.batches().isBacklogged()) {
+            return;
+        }
+        // The sender's promise is at least the ballot that chose these entries. It deposes a leader that missed them.
+        GroupRecord.Builder record = GroupRecord.newBuilder().setPromisedBallot(learn.getPromisedBallot());
+        if (lastSkipped > commitPosition) {
+            context.countEvent(EventCounts.Event.SKIPS);
+            record.setDropsRows(replica.hasRows() && commitPosition > 0)
+                    .setSkip(Skip.newBuilder().setPosition(lastSkipped).setState(learn.getState()));
+        }
+        int knownCount = (int) Math.max(0, commitPosition - lastSkipped);
+        record.addAllLearnedEntries(learn.getEntriesList().subList(knownCount, learn.getEntriesCount()));
+        context.runtime().events().countEvents(EventCounts.Event.LEARNED_ENTRIES, record.getLearnedEntriesCount());
+        context.replicas().logRecord(replica, record);
+        retention.logProgress(replica, 0, learn.getStablePosition());
+        if (replica.getCommitPosition() < learn.getCommitPosition()) {
+            sendFetch(replica, site, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
+        } else {
+            replica.getActivity().nextFetchNanos = 0;
+            if (replica.hasRows()) {
+                retention.queryApplied(replica);
+            }
+        }
+    }
+}

@@ -1,0 +1,326 @@
+package io.kopra.core.paxos;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.Accept;
+import io.kopra.core.proto.Accepted;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.Settled;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's side of the protocol: sends entries, commits them, and tells the voters what they may drop. */
+public final class Replicator {
+    /** A busy group stops waiting for a slow voter once it is this many positions ahead of it. */
+    private static final int MAX_UNSETTLED_ENTRIES = 256;
+
+    /** The state of a leader from its first uncommitted entry until every live voter has the last one. */
+    private static final class Replication {
+        final Ballot ballot;
+        final long adoptedPosition;
+        VoteTally votes;
+        long epoch;
+        long settledPosition;
+        long tailBytes;
+        long progressNanos;
+        long wakeNanos;
+        /** Stays BULK after a large message, so that later ones do not overtake it. */
+        Lane lane = Lane.LIVE;
+
+        Replication(Replica replica, VoterSet voters, long knownPosition, long nowNanos) {
+            ballot = replica.getPromisedBallot();
+            adoptedPosition = replica.getLastPosition();
+            votes = new VoteTally(voters.getSiteCount(), knownPosition);
+            epoch = voters.getEpoch();
+            settledPosition = knownPosition;
+            progressNanos = nowNanos;
+        }
+    }
+
+    private final NodeContext context;
+    private final Acceptor acceptor;
+    private final Retention retention;
+    private final ActiveGroups<Replication> replications = new ActiveGroups<>();
+
+    public Replicator(NodeContext context, Acceptor acceptor, Retention retention) {
+        this.context = context;
+        this.acceptor = acceptor;
+        this.retention = retention;
+    }
+
+    /** Starts to lead in the promised ballot, by proposing {@code adoptedTail} after the commit position. */
+    void startLeading(Replica replica, VoterSet voters, List<Entry> adoptedTail, boolean expectsWrite) {
+        long firstPosition = replica.getCommitPosition() + 1;
+        int readerSites = computeReaderSites(replica.getState(), adoptedTail);
+        acceptor.acceptEntries(replica, replica.getPromisedBallot(), firstPosition, adoptedTail, readerSites);
+        Replication replication = startReplication(replica, voters, VoteTally.NO_POSITION);
+        // With no tail to commit, the first write announces the ballot. If there is none, the retry does.
+        if (!adoptedTail.isEmpty() || !expectsWrite) {
+            sendAccept(replica, replication, getFollowerSites(), firstPosition);
+        }
+    }
+
+    /** Appends {@code entries} to the log of a group that this node leads. */
+    public void proposeEntries(Replica replica, List<Entry> entries) {
+        Replication replication = resumeReplication(replica);
+        long firstPosition = replica.getLastPosition() + 1;
+        if (!replica.hasTail()) {
+            replication.progressNanos = context.getNowNanos();
+        }
+        int readerSites = computeReaderSites(replica) | computeReaderSites(replica.getState(), entries);
+        acceptor.acceptEntries(replica, replication.ballot, firstPosition, entries, readerSites);
+        replication.tailBytes += countBytes(entries);
+        sendAccept(replica, replication, getFollowerSites(), firstPosition);
+    }
+
+    /** Sends {@code site} the log from {@code firstPosition}, after whatever was last sent on {@code lane}. */
+    public void resendEntries(Replica replica, int site, long firstPosition, Lane lane) {
+        Replication replication = resumeReplication(replica);
+        GroupMessage accept = createAccept(replica, firstPosition);
+        context.sendMessage(replica, site, lane == Lane.BULK || replication.lane == Lane.BULK, accept);
+    }
+
+    /** Makes sure that the tail of a group that this node leads is being replicated. */
+    public void resumeTail(Replica replica) {
+        resumeReplication(replica);
+    }
+
+    private Replication resumeReplication(Replica replica) {
+        Replication replication = findReplication(replica);
+        if (replication != null) {
+            return replication;
+        }
+        long knownPosition = replica.hasTail() ? VoteTally.NO_POSITION : replica.getCommitPosition();
+        return startReplication(replica, context.getVoters(replica), knownPosition);
+    }
+
+    private Replication startReplication(Replica replica, VoterSet voters, long knownPosition) {
+        Replication replication = new Replication(replica, voters, knownPosition, context.getNowNanos());
+        if (replica.hasTail()) {
+            replication.tailBytes = countBytes(replica.copyEntriesFrom(replica.getCommitPosition() + 1));
+        }
+        replications.putState(replica, replication);
+        return replication;
+    }
+
+    /** Returns the group's replication, after dropping it if leadership is lost, or its votes if the epoch is over. */
+    private @Nullable Replication findReplication(Replica replica) {
+        Replication replication = replications.findState(replica);
+        if (replication == null) {
+            return null;
+        }
+        if (!context.isLeading(replica) || !Ballots.isSame(replication.ballot, replica.getPromisedBallot())) {
+            replications.removeState(replica);
+            return null;
+        }
+        VoterSet voters = context.getVoters(replica);
+        if (replication.epoch != voters.getEpoch()) {
+            replication.epoch = voters.getEpoch();
+            replication.votes = new VoteTally(voters.getSiteCount(), VoteTally.NO_POSITION);
+            requestMissingVotes(replica, replication);
+        }
+        return replication;
+    }
+
+    public boolean isReplicating(Replica replica) {
+        return findReplication(replica) != null;
+    }
+
+    /** Returns the position that a leader must have committed before it serves a current read. */
+    public long getReadPosition(Replica replica) {
+        if (!replica.hasTail()) {
+            return replica.getCommitPosition();
+        }
+        return Math.max(replica.getCommitPosition(), resumeReplication(replica).adoptedPosition);
+    }
+
+    public long getTailBytes(Replica replica) {
+        return replica.hasTail() ? resumeReplication(replica).tailBytes : 0;
+    }
+
+    private void sendAccept(Replica replica, Replication replication, int sites, long firstPosition) {
+        GroupMessage accept = createAccept(replica, firstPosition);
+        if (Messenger.selectLane(accept.getSerializedSize()) == Lane.BULK) {
+            replication.lane = Lane.BULK;
+        }
+        context.messenger().sendToSites(context.getVoters(replica), sites, replication.lane, accept);
+    }
+
+    private GroupMessage createAccept(Replica replica, long firstPosition) {
+        VoterSet voters = context.getVoters(replica);
+        Accept.Builder accept = Accept.newBuilder()
+                .setBallot(replica.getPromisedBallot())
+                .setFirstPosition(firstPosition)
+                .setCommitPosition(replica.getCommitPosition())
+                .setStablePosition(replica.getStablePosition())
+                .setReaderSites(computeReaderSites(replica))
+                .setUsesDiskReserve(!voters.hasWritableMajority(context.isDiskFull()));
+        for (long position = firstPosition; position <= replica.getLastPosition(); position++) {
+            accept.addEntries(replica.getEntry(position));
+        }
+        return context.createMessage(replica).setAccept(accept).build();
+    }
+
+    private static int computeReaderSites(Replica replica) {
+        int sites = 0;
+        for (long position = replica.getCommitPosition(); position <= replica.getLastPosition(); position++) {
+            sites |= replica.getStateAt(position).getPlacement().getReaderSites();
+        }
+        return sites;
+    }
+
+    private static int computeReaderSites(GroupState state, List<Entry> entries) {
+        int sites = state.getPlacement().getReaderSites();
+        for (Entry entry : entries) {
+            sites |= entry.getState().getPlacement().getReaderSites();
+        }
+        return sites;
+    }
+
+    public void handleAccepted(Replica replica, int site, Accepted accepted) {
+        Replication replication = findReplication(replica);
+        if (replication != null && Ballots.isSame(replication.ballot, accepted.getBallot())) {
+            replication.votes.recordAccepted(
+                    site,
+                    accepted,
+                    context.getNowNanos(),
+                    context.getIntervals().driftMargin());
+            advanceReplication(replica);
+        }
+    }
+
+    /** Commits and settles what the votes and reports now allow. Returns false if the group is not being replicated. */
+    public boolean advanceReplication(Replica replica) {
+        Replication replication = findReplication(replica);
+        if (replication == null) {
+            return false;
+        }
+        commitEntries(replica, replication);
+        VoterSet voters = context.getVoters(replica);
+        int liveSites = voters.getLiveSites();
+        long[] appliedPositions = retention.getAppliedPositions(replica, voters);
+        long position = replica.getCommitPosition();
+        for (int site = 0; site < appliedPositions.length; site++) {
+            if (SiteSets.contains(liveSites, site)) {
+                position = Math.min(position, replication.votes.getAcceptedPosition(site));
+                if (Placements.isRowSite(replica.getState().getPlacement(), site)) {
+                    position = Math.min(position, Math.max(appliedPositions[site], replica.getStablePosition()));
+                }
+            }
+        }
+        if (position > replication.settledPosition) {
+            settleEntries(replica, replication, position);
+        }
+        return true;
+    }
+
+    private void commitEntries(Replica replica, Replication replication) {
+        long majorityPosition = Math.min(replication.votes.getMajorityPosition(), replica.getLastPosition());
+        long position = replica.getCommitPosition();
+        int otherReaders = 0;
+        for (; position < majorityPosition; position++) {
+            int readerSites = replica.getStateAt(position).getPlacement().getReaderSites();
+            long deadlineNanos = replication.votes.computeReaderDeadlineNanos(position + 1, readerSites);
+            if (deadlineNanos > 0) {
+                if (deadlineNanos > context.getNowNanos()) {
+                    scheduleWake(replica, replication, deadlineNanos);
+                    break;
+                }
+                context.countEvent(EventCounts.Event.LEASE_WAITS);
+            }
+            replication.tailBytes -= replica.getEntry(position + 1).getSerializedSize();
+            otherReaders |= readerSites & getFollowerSites();
+        }
+        if (position == replica.getCommitPosition()) {
+            return;
+        }
+        context.runtime().events().countEvents(EventCounts.Event.COMMITS, position - replica.getCommitPosition());
+        retention.logProgress(replica, position, 0);
+        retention.reportApplied(replica, context.getSite());
+        replication.votes.discardDeadlinesThrough(position);
+        replication.progressNanos = context.getNowNanos();
+        // Reads at a reader wait for this notice. Witnesses take it from the Settled message instead.
+        GroupMessage notice = context.createMessage(replica)
+                .setCommitted(Ballots.createMark(replication.ballot, position))
+                .build();
+        int rowSites = Placements.getRowSites(replica.getState().getPlacement());
+        context.messenger().sendToSites(context.getVoters(replica), otherReaders, Lane.LIVE, notice);
+        context.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
+    }
+
+    private void scheduleWake(Replica replica, Replication replication, long deadlineNanos) {
+        if (deadlineNanos != Long.MAX_VALUE
+                && (deadlineNanos < replication.wakeNanos || replication.wakeNanos <= context.getNowNanos())) {
+            replication.wakeNanos = deadlineNanos;
+            context.runtime().timers().scheduleAt(deadlineNanos, () -> advanceReplication(replica));
+        }
+    }
+
+    private void settleEntries(Replica replica, Replication replication, long position) {
+        replication.settledPosition = position;
+        Settled.Builder settled = Settled.newBuilder()
+                .setStablePosition(retention.computeStablePosition(replica, context.getVoters(replica)))
+                .setHeld(Ballots.createMark(replication.ballot, position))
+                .setHeldSites(replication.votes.getAcceptedSites(position));
+        context.sendLazily(
+                replica,
+                SiteSets.ALL,
+                context.createMessage(replica).setSettled(settled).build());
+        if (position == replica.getLastPosition()) {
+            replications.removeState(replica);
+        }
+    }
+
+    /** Retries the groups that have made no progress, and stops waiting for slow voters. Called once per tick. */
+    public void retryReplications() {
+        long nowNanos = context.getNowNanos();
+        replications.visitStates((replica, replication) -> {
+            if (!advanceReplication(replica) || replications.findState(replica) == null) {
+                return;
+            }
+            boolean isOverdue = nowNanos - replication.progressNanos
+                    >= context.getIntervals().getRetryNanos();
+            boolean isAnnounced = replication.votes.getMajorityPosition() >= replica.getCommitPosition();
+            if (isOverdue && (replica.hasTail() || !isAnnounced)) {
+                requestMissingVotes(replica, replication);
+            } else if (isOverdue || replica.getCommitPosition() - replication.settledPosition > MAX_UNSETTLED_ENTRIES) {
+                settleEntries(replica, replication, replica.getCommitPosition());
+            }
+        });
+    }
+
+    /** Sends an Accept with no entries. A voter acknowledges it again, or finds its gap and fetches what it lacks. */
+    private void requestMissingVotes(Replica replica, Replication replication) {
+        replication.progressNanos = context.getNowNanos();
+        long nextPosition = replica.getLastPosition() + 1;
+        int missingSites = ~replication.votes.getAcceptedSites(replica.getLastPosition());
+        if (SiteSets.contains(missingSites, context.getSite())
+                && !context.batches().isStalled()) {
+            acceptor.acceptEntries(replica, replication.ballot, nextPosition, List.of(), computeReaderSites(replica));
+        }
+        int liveFollowers = context.getVoters(replica).getLiveSites() & getFollowerSites();
+        sendAccept(replica, replication, missingSites & liveFollowers, nextPosition);
+    }
+
+    private int getFollowerSites() {
+        return ~SiteSets.of(context.getSite());
+    }
+
+    private static long countBytes(List<Entry> entries) {
+        long byteCount = 0;
+        for (Entry entry : entries) {
+            byteCount += entry.getSerializedSize();
+        }
+        return byteCount;
+    }
+}

@@ -1,0 +1,136 @@
+package io.kopra.core.paxos;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.proto.Applied;
+import io.kopra.core.proto.AppliedQuery;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.Settled;
+import io.kopra.core.replica.Activity;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.SiteSets;
+
+/**
+ * Decides which entries may be dropped. A position is stable once a majority of the voters are full replicas that
+ * durably hold it in their rows. The leader collects their reports in the normal case, and any voter may after a fault.
+ */
+public final class Retention {
+    /** How many entries are kept, beyond what safety needs, so that a lagging full replica needs no snapshot. */
+    private static final int MAX_COURTESY_ENTRIES = 1024;
+
+    private final NodeContext context;
+
+    public Retention(NodeContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Commits the tail through {@code commitPosition} and trims through {@code stablePosition}, as far as the log goes.
+     * Returns whether the commit position moved.
+     */
+    boolean logProgress(Replica replica, long commitPosition, long stablePosition) {
+        long newCommit = Math.clamp(commitPosition, replica.getCommitPosition(), replica.getLastPosition());
+        long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
+        boolean isCommitAdvanced = newCommit > replica.getCommitPosition();
+        if (isCommitAdvanced || newStable > replica.getStablePosition()) {
+            context.replicas()
+                    .logRecord(
+                            replica,
+                            GroupRecord.newBuilder()
+                                    .setCommitPosition(newCommit)
+                                    .setStablePosition(newStable));
+            dropRowsIfDemoted(replica);
+        }
+        return isCommitAdvanced;
+    }
+
+    private void dropRowsIfDemoted(Replica replica) {
+        Placement placement = replica.getState().getPlacement();
+        if (replica.hasRows()
+                && !Placements.isRowSite(placement, context.getSite())
+                && replica.getStablePosition() >= placement.getReplicaChangePosition()) {
+            context.replicas().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+        }
+    }
+
+    /** Tells {@code site} the applied position, once it is durable, if this is a full replica. */
+    void reportApplied(Replica replica, int site) {
+        if (isFullReplica(replica)) {
+            handleAppliedQuery(replica, site);
+        }
+    }
+
+    public void handleAppliedQuery(Replica replica, int site) {
+        Applied.Builder applied = Applied.newBuilder()
+                .setPosition(isFullReplica(replica) ? replica.getCommitPosition() : 0)
+                .setStablePosition(replica.getStablePosition());
+        GroupMessage message =
+                context.createMessage(replica).setApplied(applied).build();
+        if (context.replicas().isDurable(replica)) {
+            context.sendLazily(replica, SiteSets.of(site), message);
+        } else {
+            context.batches().runAfterLazySync(() -> context.sendLazily(replica, SiteSets.of(site), message));
+        }
+    }
+
+    private boolean isFullReplica(Replica replica) {
+        return replica.hasRows() && Placements.isRowSite(replica.getState().getPlacement(), context.getSite());
+    }
+
+    /** Asks the full replicas how far they have applied, if this replica retains committed entries. */
+    public void queryApplied(Replica replica) {
+        if (replica.getStablePosition() < replica.getCommitPosition()) {
+            GroupMessage query = context.createMessage(replica)
+                    .setAppliedQuery(AppliedQuery.getDefaultInstance())
+                    .build();
+            context.sendLazily(
+                    replica, Placements.getRowSites(replica.getState().getPlacement()), query);
+        }
+    }
+
+    public void recordApplied(Replica replica, VoterSet voters, int site, Applied applied) {
+        long[] positions = getAppliedPositions(replica, voters);
+        positions[site] = Math.max(positions[site], applied.getPosition());
+        logProgress(replica, 0, applied.getStablePosition());
+    }
+
+    /** Tells every voter the stable position, if the reports have moved it. */
+    public void announceStablePosition(Replica replica, VoterSet voters) {
+        long stablePosition = computeStablePosition(replica, voters);
+        if (stablePosition > replica.getStablePosition()) {
+            Settled.Builder settled = Settled.newBuilder().setStablePosition(stablePosition);
+            context.sendLazily(
+                    replica,
+                    SiteSets.ALL,
+                    context.createMessage(replica).setSettled(settled).build());
+        }
+    }
+
+    long computeStablePosition(Replica replica, VoterSet voters) {
+        long[] positions = getAppliedPositions(replica, voters);
+        Placement placement = replica.getState().getPlacement();
+        long majorityPosition = Quorums.selectMajorityValue(positions);
+        long lowestPosition = majorityPosition;
+        for (int site = 0; site < positions.length; site++) {
+            if (Placements.isRowSite(placement, site)) {
+                lowestPosition = Math.min(lowestPosition, Math.max(positions[site], replica.getStablePosition()));
+            }
+        }
+        boolean waitsForAll =
+                placement.getPromotedSites() == 0 && majorityPosition - lowestPosition <= MAX_COURTESY_ENTRIES;
+        return Math.max(replica.getStablePosition(), waitsForAll ? lowestPosition : majorityPosition);
+    }
+
+    /** Returns the reports by site. Those of an earlier epoch may be from a replaced member, and are dropped. */
+    long[] getAppliedPositions(Replica replica, VoterSet voters) {
+        Activity activity = replica.getActivity();
+        if (activity.appliedPositions == null || activity.appliedEpoch != voters.getEpoch()) {
+            activity.appliedPositions = new long[voters.getSiteCount()];
+            activity.appliedEpoch = voters.getEpoch();
+        }
+        return activity.appliedPositions;
+    }
+}

@@ -1,0 +1,245 @@
+package io.kopra.core.read;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.catchup.Repairer;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.paxos.Replicator;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.PositionQuery;
+import io.kopra.core.proto.PositionReply;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.routing.PendingCall;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when a replica is current: when it has every position that was committed before the request arrived.
+ *
+ * <p>That is so once it has committed a <i>barrier</i>, the highest accept that can have been committed. A reader with
+ * leases takes the barrier from its own log and mark. Any other replica asks a majority for the ends of their logs.
+ */
+public final class CurrentReads {
+    private static final class Waiter {
+        final PendingCall call;
+        final Runnable onCurrent;
+        final long startNanos;
+        Mark barrier = Mark.getDefaultInstance();
+        boolean isLocal;
+        /** Nonzero while replies are being collected. */
+        long queryId;
+
+        long queryEpoch;
+        long queryNanos;
+        int repliedSites;
+
+        Waiter(PendingCall call, Runnable onCurrent, long startNanos) {
+            this.call = call;
+            this.onCurrent = onCurrent;
+            this.startNanos = startNanos;
+        }
+    }
+
+    private final NodeContext context;
+    private final LeaseHolder leases;
+    private final Replicator replicator;
+    private final Repairer repairer;
+    private final ActiveGroups<List<Waiter>> waitersByGroup = new ActiveGroups<>();
+    private final Map<Long, Waiter> waitersByQuery = new HashMap<>();
+    private long lastQueryId;
+
+    public CurrentReads(NodeContext context, LeaseHolder leases, Replicator replicator, Repairer repairer) {
+        this.context = context;
+        this.leases = leases;
+        this.replicator = replicator;
+        this.repairer = repairer;
+        lastQueryId = (long) context.incarnation() << 40;
+    }
+
+    /** Returns whether the replica may take its barrier from its own log and mark at this moment. */
+    public boolean canReadLocally(Replica replica, VoterSet voters) {
+        return isReader(replica) && leases.hasMajorityGrant(voters);
+    }
+
+    private boolean isReader(Replica replica) {
+        return replica.hasRows()
+                && context.runtime().settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
+                && SiteSets.contains(replica.getState().getPlacement().getReaderSites(), context.getSite());
+    }
+
+    /** Runs {@code onCurrent} when the replica is current for {@code call}, which may be at once. */
+    public void awaitCurrent(Replica replica, VoterSet voters, PendingCall call, Runnable onCurrent) {
+        Mark barrier = null;
+        if (canReadLocally(replica, voters)) {
+            // A leader's own uncommitted entries have not been acknowledged, so it need not wait for them.
+            barrier = context.isLeading(replica) && replica.getMark() == null
+                    ? Ballots.createMark(replica.getAcceptedBallot(), replicator.getReadPosition(replica))
+                    : replica.getHighestKnownAccept();
+            if (barrier.getPosition() <= replica.getCommitPosition()) {
+                countLocalRead(replica);
+                onCurrent.run();
+                return;
+            }
+        }
+        Waiter waiter = new Waiter(call, onCurrent, context.getNowNanos());
+        List<Waiter> waiters = waitersByGroup.findState(replica);
+        if (waiters == null) {
+            waiters = new ArrayList<>();
+            waitersByGroup.putState(replica, waiters);
+        }
+        waiters.add(waiter);
+        if (barrier == null) {
+            startQuery(replica, voters, waiter);
+        } else {
+            waiter.barrier = barrier;
+            waiter.isLocal = true;
+            repairIfStuck(replica, waiter);
+        }
+    }
+
+    private void countLocalRead(Replica replica) {
+        context.countEvent(EventCounts.Event.LOCAL_READS);
+        if (replica.getPromisedBallot().getSite() != context.getSite()) {
+            context.countEvent(EventCounts.Event.FOLLOWER_LOCAL_READS);
+            replica.getActivity().hasServedRead = true;
+        }
+    }
+
+    private void startQuery(Replica replica, VoterSet voters, Waiter waiter) {
+        waitersByQuery.remove(waiter.queryId);
+        waiter.isLocal = false;
+        waiter.barrier = Mark.getDefaultInstance();
+        waiter.queryId = ++lastQueryId;
+        waiter.queryEpoch = voters.getEpoch();
+        waiter.repliedSites = 0;
+        waitersByQuery.put(waiter.queryId, waiter);
+        context.countEvent(EventCounts.Event.QUORUM_READS);
+        sendQuery(replica, voters, waiter);
+    }
+
+    private void sendQuery(Replica replica, VoterSet voters, Waiter waiter) {
+        waiter.queryNanos = context.getNowNanos();
+        GroupMessage query = context.createMessage(replica)
+                .setPositionQuery(PositionQuery.newBuilder().setQueryId(waiter.queryId))
+                .build();
+        context.messenger().sendToSites(voters, ~waiter.repliedSites, Lane.LIVE, query);
+    }
+
+    public void handleQuery(Replica replica, int site, PositionQuery query) {
+        PositionReply.Builder reply =
+                PositionReply.newBuilder().setQueryId(query.getQueryId()).setLogEnd(replica.getLogEnd());
+        context.sendMessage(
+                replica,
+                site,
+                context.createMessage(replica).setPositionReply(reply).build());
+    }
+
+    public void handleReply(Replica replica, VoterSet voters, int site, PositionReply reply) {
+        Waiter waiter = waitersByQuery.get(reply.getQueryId());
+        if (waiter == null || waiter.queryEpoch != voters.getEpoch()) {
+            return;
+        }
+        waiter.repliedSites |= SiteSets.of(site);
+        waiter.barrier = Ballots.selectHigherMark(waiter.barrier, reply.getLogEnd());
+        if (SiteSets.countSites(waiter.repliedSites) >= voters.getMajority()) {
+            waitersByQuery.remove(waiter.queryId);
+            waiter.queryId = 0;
+            context.replicas().logMarkIfBehind(replica, waiter.barrier);
+            context.replicas().markChanged(replica);
+            repairIfStuck(replica, waiter);
+        }
+    }
+
+    /** Starts a repair if the barrier is not simply an entry that its live leader is about to commit. */
+    private void repairIfStuck(Replica replica, Waiter waiter) {
+        VoterSet voters = context.getVoters(replica);
+        int leaderSite = replica.getPromisedBallot().getSite();
+        boolean isLeaderAbsent = leaderSite == context.getSite()
+                ? !context.isLeading(replica)
+                : !SiteSets.contains(voters.getLiveSites(), leaderSite);
+        boolean isOverdue = context.getNowNanos() - waiter.startNanos
+                >= context.getIntervals().getTickNanos();
+        if (waiter.barrier.getPosition() > replica.getCommitPosition()
+                && (replica.getMark() != null || isLeaderAbsent || isOverdue)) {
+            repairer.repairReplica(replica);
+        }
+    }
+
+    /** Releases the waiters whose barrier the replica has reached. */
+    public void advanceWaiters(Replica replica) {
+        List<Waiter> waiters = waitersByGroup.findState(replica);
+        if (waiters == null) {
+            return;
+        }
+        List<Runnable> actions = new ArrayList<>();
+        waiters.removeIf(waiter -> {
+            boolean isFinished = advanceWaiter(replica, waiter, actions);
+            if (isFinished) {
+                waitersByQuery.remove(waiter.queryId);
+            }
+            return isFinished;
+        });
+        if (waiters.isEmpty()) {
+            waitersByGroup.removeState(replica);
+        }
+        actions.forEach(Runnable::run);
+    }
+
+    /** Returns whether the waiter is finished, and then adds what must follow to {@code actions}. */
+    private boolean advanceWaiter(Replica replica, Waiter waiter, List<Runnable> actions) {
+        VoterSet voters = context.findVoters(replica);
+        if (waiter.call.isDone()) {
+            return true;
+        }
+        if (voters == null || !replica.hasRows()) {
+            return actions.add(waiter.call::retry);
+        }
+        if (waiter.queryId != 0) {
+            if (waiter.queryEpoch != voters.getEpoch()) {
+                startQuery(replica, voters, waiter);
+            }
+            return false;
+        }
+        // A higher ballot has adopted everything that was committed, so no position beyond its log was.
+        if (Ballots.isHigher(replica.getAcceptedBallot(), waiter.barrier.getBallot())) {
+            waiter.barrier = Ballots.createMark(
+                    replica.getAcceptedBallot(), Math.min(waiter.barrier.getPosition(), replica.getLastPosition()));
+        }
+        if (waiter.barrier.getPosition() > replica.getCommitPosition()) {
+            return false;
+        }
+        if (waiter.isLocal) {
+            // Commits after this position have not waited for this site unless it is a reader here.
+            if (!isReader(replica)) {
+                startQuery(replica, voters, waiter);
+                return false;
+            }
+            countLocalRead(replica);
+        }
+        return actions.add(waiter.onCurrent);
+    }
+
+    /** Called once per tick. */
+    public void retryWaiters() {
+        waitersByGroup.visitStates((replica, waiters) -> {
+            advanceWaiters(replica);
+            for (Waiter waiter : waiters) {
+                if (waiter.queryId == 0) {
+                    repairIfStuck(replica, waiter);
+                } else if (context.getNowNanos() - waiter.queryNanos
+                        >= context.getIntervals().getRetryNanos()) {
+                    sendQuery(replica, context.getVoters(replica), waiter);
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,181 @@
+package io.kopra.core.read;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.NodeContext;
+import io.kopra.core.catchup.Repairer;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.routing.CallTable;
+import io.kopra.core.routing.Forwarder;
+import io.kopra.core.routing.PendingCall;
+import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.transaction.QueryExecutor;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a read from the local rows if its consistency allows, and otherwise passes it to a site that can. */
+public final class ReadService {
+    private final NodeContext context;
+    private final CurrentReads currentReads;
+    private final LeaderChoice leaderChoice;
+    private final Forwarder forwarder;
+    private final Repairer repairer;
+    private final ReaderPromotion promotion;
+    private final Pins pins;
+
+    public ReadService(
+            NodeContext context,
+            CurrentReads currentReads,
+            LeaderChoice leaderChoice,
+            Forwarder forwarder,
+            Repairer repairer,
+            ReaderPromotion promotion) {
+        this.context = context;
+        this.currentReads = currentReads;
+        this.leaderChoice = leaderChoice;
+        this.forwarder = forwarder;
+        this.repairer = repairer;
+        this.promotion = promotion;
+        pins = new Pins(context);
+    }
+
+    public void serveRead(Replica replica, VoterSet voters, PendingCall call) {
+        ReadRequest read = call.getRequest().getRead();
+        Consistency consistency = read.getConsistency();
+        boolean hasPosition = consistency == Consistency.AT_LEAST || consistency == Consistency.EXACT;
+        boolean isReached = hasPosition && Long.compareUnsigned(replica.getCommitPosition(), read.getPosition()) >= 0;
+        if (consistency == Consistency.PINNED) {
+            servePinnedRead(voters, call);
+        } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
+            readRows(replica, call);
+        } else if (consistency == Consistency.SNAPSHOT) {
+            int sites = voters.getLiveSites()
+                    & Placements.getRowSites(replica.getState().getPlacement())
+                    & ~call.getOrigin().declinedSites();
+            forwardRead(
+                    call, voters, voters.findNearestSite(context.getSite(), SiteSets.remove(sites, context.getSite())));
+        } else {
+            serveCurrentRead(replica, voters, call);
+        }
+    }
+
+    private void serveCurrentRead(Replica replica, VoterSet voters, PendingCall call) {
+        Mark mark = replica.getMark();
+        // After a leader change that this replica missed, it is probably no longer a reader.
+        boolean hasMissedBallot = mark != null && Ballots.isHigher(mark.getBallot(), replica.getAcceptedBallot());
+        promotion.countRead(replica, call.getOrigin().site());
+        if (hasMissedBallot || !currentReads.canReadLocally(replica, voters)) {
+            if (!voters.hasLiveMajority()) {
+                CallTable.failWithoutMajority(call, voters);
+                return;
+            }
+            if (mark != null && replica.hasRows()) {
+                repairer.repairReplica(replica);
+            }
+            int site = leaderChoice.chooseLeaderSite(
+                    replica, voters, call.getOrigin().declinedSites());
+            promotion.promoteIfUseful(replica, voters, site);
+            if (site != context.getSite() && (site != LeaderChoice.NO_SITE || !replica.hasRows())) {
+                forwardRead(call, voters, site);
+                return;
+            }
+        }
+        currentReads.awaitCurrent(replica, voters, call, () -> readRows(replica, call));
+    }
+
+    private void forwardRead(PendingCall call, VoterSet voters, int site) {
+        if (site == LeaderChoice.NO_SITE) {
+            call.fail(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
+        } else {
+            forwarder.forwardToSite(call, voters, site);
+        }
+    }
+
+    private void readRows(Replica replica, PendingCall call) {
+        ReadRequest read = call.getRequest().getRead();
+        long position = replica.getCommitPosition();
+        Response.Builder response = Response.newBuilder().setPosition(position);
+        RequestError error = checkRead(read, position);
+        if (error != null) {
+            call.respond(response.setError(error).build());
+            return;
+        }
+        if (read.getCreatesPin()) {
+            response.setPinId(pins.createPin(replica));
+        }
+        if (read.getQueriesCount() == 0) {
+            call.respond(response.build());
+        } else {
+            GroupState state = replica.getState();
+            context.replicas().queryRows(replica, rows -> executeQueries(read, state, rows, response), call::respond);
+        }
+    }
+
+    private @Nullable RequestError checkRead(ReadRequest read, long position) {
+        if (read.getConsistency() == Consistency.EXACT && position != read.getPosition()) {
+            return KopraException.createError(
+                    ErrorCode.STALE_POSITION,
+                    "The group is at position %d, not %d".formatted(position, read.getPosition()));
+        }
+        if (read.getConsistency() == Consistency.AT_LEAST && Long.compareUnsigned(position, read.getPosition()) < 0) {
+            return KopraException.createError(
+                    ErrorCode.INVALID_REQUEST,
+                    "Position %s is beyond the group's latest, %d"
+                            .formatted(Long.toUnsignedString(read.getPosition()), position));
+        }
+        if (read.getCreatesPin() && pins.isFull()) {
+            return KopraException.createError(ErrorCode.OVERLOADED, "The node holds too many read-only transactions");
+        }
+        return null;
+    }
+
+    private void servePinnedRead(VoterSet voters, PendingCall call) {
+        ReadRequest read = call.getRequest().getRead();
+        int site = Pins.getPinSite(read.getPinId());
+        Pins.Pin pin = pins.findPin(read.getPinId(), call.getRequest().getGroupId());
+        if (pin != null) {
+            Response.Builder response =
+                    Response.newBuilder().setPosition(pin.position).setPinId(read.getPinId());
+            pins.queryPin(pin, rows -> executeQueries(read, pin.state, rows, response), call::respond);
+            if (read.getReleasesPin()) {
+                pins.releasePin(read.getPinId());
+            }
+        } else if (site == context.getSite() || site >= voters.getSiteCount()) {
+            call.fail(
+                    ErrorCode.POSITION_TOO_OLD,
+                    "Pin %d has expired, or its node has restarted".formatted(read.getPinId()));
+        } else if (SiteSets.contains(voters.getLiveSites(), site)) {
+            forwarder.forwardToSite(call, voters, site);
+        } else {
+            call.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "Site %s, which holds the pin, is unreachable"
+                            .formatted(context.topology().getSiteName(site)));
+        }
+    }
+
+    private static Response executeQueries(
+            ReadRequest read, GroupState state, RowReader rows, Response.Builder response) {
+        try {
+            return response.addAllResults(QueryExecutor.executeQueries(read.getQueriesList(), state, rows))
+                    .build();
+        } catch (KopraException e) {
+            return response.setError(e.getError()).build();
+        }
+    }
+
+    /** Called once per tick. */
+    public void expirePins() {
+        pins.expirePins();
+    }
+}

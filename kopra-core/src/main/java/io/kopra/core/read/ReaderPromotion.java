@@ -1,0 +1,80 @@
+package io.kopra.core.read;
+
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.core.NodeContext;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.PlacementRefresh;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.write.PlacementPolicy;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Starts a placement change for a group that is read but not written, since a change usually rides on a write: makes a
+ * site that reads it often a reader, and moves its leadership to where the reads are served.
+ */
+public final class ReaderPromotion {
+    /** Bounds the elections and entries that reads cause, as when a site fails or returns. */
+    private static final int MAX_REFRESHES_IN_FLIGHT = 1024;
+
+    private final NodeContext context;
+    private final LeaderChoice leaderChoice;
+    private final PlacementPolicy policy;
+    private final BiConsumer<Call, Consumer<Response>> submitter;
+    private final Set<String> refreshingGroupIds = new HashSet<>();
+
+    public ReaderPromotion(
+            NodeContext context,
+            LeaderChoice leaderChoice,
+            PlacementPolicy policy,
+            BiConsumer<Call, Consumer<Response>> submitter) {
+        this.context = context;
+        this.leaderChoice = leaderChoice;
+        this.policy = policy;
+        this.submitter = submitter;
+    }
+
+    /** Counts a current read that a client of {@code originSite} has sent. */
+    void countRead(Replica replica, int originSite) {
+        if (originSite != context.getSite() && policy.countForwardedRead(replica, originSite)) {
+            refreshPlacement(replica);
+        }
+    }
+
+    /** Called for a read that this node cannot serve from its leases. {@code leaderSite} should lead the group. */
+    void promoteIfUseful(Replica replica, VoterSet voters, int leaderSite) {
+        Placement placement = replica.getState().getPlacement();
+        if (!Placements.isAssigned(placement)
+                || SiteSets.contains(replica.getLatestPlacement().getReaderSites(), context.getSite())
+                || context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {
+            return;
+        }
+        // A successor waits for a second read, because most groups are not read again during an outage.
+        if (leaderChoice.canTakeBack(replica, voters)
+                || (leaderSite == context.getSite() && ++replica.getActivity().quorumReadCount > 1)) {
+            refreshPlacement(replica);
+        }
+    }
+
+    private void refreshPlacement(Replica replica) {
+        String groupId = replica.getGroupId();
+        if (refreshingGroupIds.size() < MAX_REFRESHES_IN_FLIGHT && refreshingGroupIds.add(groupId)) {
+            Call call = Call.newBuilder()
+                    .setRequest(Request.newBuilder().setGroupId(groupId))
+                    .setPlacementRefresh(PlacementRefresh.getDefaultInstance())
+                    .build();
+            context.runtime()
+                    .timers()
+                    .scheduleAfter(0, () -> submitter.accept(call, _ -> refreshingGroupIds.remove(groupId)));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.kopra.core.replica;
+
+import io.kopra.core.proto.Mark;
+import org.jspecify.annotations.Nullable;
+
+/** Volatile hints about a group in use. They are dropped when the group is idle, and start again from nothing. */
+public final class Activity {
+    /** The last accept that the leader reported as held by {@link #heldSites}. */
+    public @Nullable Mark heldAccept;
+
+    public int heldSites;
+
+    /** By site, the durable applied positions that full replicas have reported in {@link #appliedEpoch}. */
+    public long @Nullable [] appliedPositions;
+
+    public long appliedEpoch;
+
+    /** The earliest time of the next request for missing entries. */
+    public long nextFetchNanos;
+
+    /** The replica is in the queue of those that are checked for overdue work. */
+    public boolean isAwaitingCheck;
+
+    /** This replica has served a local read since it last told the leader so. */
+    public boolean hasServedRead;
+
+    /** The reads that have needed a majority here. */
+    public int quorumReadCount;
+
+    /** By site, the reads forwarded to this leader since {@link #readWindowStartNanos}. */
+    public int @Nullable [] forwardedReadCounts;
+
+    public long readWindowStartNanos;
+
+    /** By site, when a reader last reported a local read, or 0. */
+    public long @Nullable [] lastLocalReadNanos;
+}

@@ -1,0 +1,233 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.environment.StorageBatch;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.MetadataWrite;
+import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.WalBatch;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the WAL records and store writes of the event loop into batches. An action that depends on a record is
+ * attached to that record's batch, so it cannot run early. A batch that no client waits for lingers, to share the
+ * sync of a later one.
+ */
+public final class BatchWriter {
+    /** What one sync adds to the WAL besides its records, at most. */
+    private static final int BATCH_OVERHEAD_BYTES = 4096;
+
+    /** A batch is submitted when it reaches this size, without waiting for the end of the iteration. */
+    private static final int TARGET_BATCH_BYTES = 8 << 20;
+
+    /** The end of a batch, as a count of all WAL bytes since the process started. */
+    private record BatchEnd(long sequence, long walBytes) {}
+
+    private final NodeRuntime runtime;
+    private final ArrayDeque<Long> unsyncedSubmitNanos = new ArrayDeque<>();
+    private final ArrayDeque<BatchEnd> redoWindow = new ArrayDeque<>();
+    private final long redoWindowBytes;
+
+    private WalBatch.Builder records = WalBatch.newBuilder();
+    private List<StoreWrite> writes = new ArrayList<>();
+    private List<Runnable> syncActions = new ArrayList<>();
+    private List<Runnable> writeActions = new ArrayList<>();
+    private long openBytes;
+    private long dueNanos = Long.MAX_VALUE;
+
+    private long openSequence;
+    private long syncedSequence;
+    private long writtenSequence;
+    private long syncedVoteSequence;
+    private long expiredSequence;
+    private long redoSequence;
+    private long walBytes;
+    private long unwrittenBytes;
+
+    /** Continues after batch {@code lastSequence}. Recovery replayed the WAL from {@code redoSequence}. */
+    public BatchWriter(NodeRuntime runtime, long lastSequence, long redoSequence) {
+        this.runtime = runtime;
+        this.redoSequence = redoSequence;
+        openSequence = lastSequence + 1;
+        syncedSequence = lastSequence;
+        writtenSequence = lastSequence;
+        expiredSequence = lastSequence;
+        // Retained entries stay on the heap while their records are in the window, so it also bounds memory.
+        NodeSettings.Capacity capacity = runtime.settings().capacity();
+        redoWindowBytes = Math.min(capacity.maxRedoBytes(), capacity.maxBufferedBytes());
+    }
+
+    public long getOpenSequence() {
+        return openSequence;
+    }
+
+    public long getSyncedSequence() {
+        return syncedSequence;
+    }
+
+    public long getWrittenSequence() {
+        return writtenSequence;
+    }
+
+    /** Returns the last batch of this process that held a group record and is synced. */
+    public long getSyncedVoteSequence() {
+        return syncedVoteSequence;
+    }
+
+    /** Returns the last batch that has left the redo window. */
+    long getExpiredSequence() {
+        return expiredSequence;
+    }
+
+    /** Moves every batch so far, the open one included, out of the redo window. */
+    void expireAllBatches() {
+        expiredSequence = openSequence;
+    }
+
+    /** Returns whether the oldest unsynced batch has waited so long that peers should go around this node. */
+    public boolean isStalled() {
+        Long submitNanos = unsyncedSubmitNanos.peek();
+        return submitNanos != null
+                && runtime.getNowNanos() - submitNanos > runtime.intervals().getLinkTimeoutNanos();
+    }
+
+    /** Returns whether storage is so far behind that no more entries may be added. */
+    public boolean isBacklogged() {
+        return unwrittenBytes + openBytes > runtime.settings().capacity().maxBufferedBytes();
+    }
+
+    /** Returns whether the open batch should be submitted before more is added to it. */
+    public boolean isOpenBatchFull() {
+        return openBytes >= TARGET_BATCH_BYTES;
+    }
+
+    void appendRecord(GroupRecord record) {
+        records.addGroupRecords(record);
+        openBytes += record.getSerializedSize();
+        startLinger();
+    }
+
+    /** Saves the node's record, in the WAL and the store. */
+    public void saveNodeRecord(NodeRecord nodeRecord) {
+        records.setNodeRecord(nodeRecord);
+        addWrite(new StoreWrite.Put(Table.METADATA, StoreKeys.NODE_RECORD, nodeRecord.toByteString()));
+    }
+
+    public void saveShardMap(ShardMap shardMap) {
+        saveMetadata(StoreKeys.SHARD_MAP, shardMap.toByteString());
+    }
+
+    /** Puts a METADATA key, or deletes it if {@code value} is null. The change is durable once the batch is synced. */
+    public void saveMetadata(ByteString key, @Nullable ByteString value) {
+        MetadataWrite.Builder write = MetadataWrite.newBuilder().setKey(key);
+        if (value != null) {
+            write.setValue(value);
+            openBytes += value.size();
+        }
+        MetadataWrite built = write.build();
+        records.addMetadataWrites(built);
+        addWrite(toStoreWrite(built));
+    }
+
+    static StoreWrite toStoreWrite(MetadataWrite write) {
+        return write.hasValue()
+                ? new StoreWrite.Put(Table.METADATA, write.getKey(), write.getValue())
+                : new StoreWrite.Delete(Table.METADATA, write.getKey());
+    }
+
+    public void saveSettledSequence(long sequence) {
+        records.setSettledSequence(sequence);
+        startLinger();
+    }
+
+    /** Adds a write that is not in the WAL, so a crash may lose it unless recovery derives it again. */
+    public void addWrite(StoreWrite write) {
+        getOpenWrites().add(write);
+    }
+
+    List<StoreWrite> getOpenWrites() {
+        startLinger();
+        return writes;
+    }
+
+    /** Runs {@code action} once everything added so far is durable, and starts the sync in this iteration. */
+    public void runAfterSync(Runnable action) {
+        syncActions.add(action);
+        dueNanos = 0;
+    }
+
+    /** Runs {@code action} once everything added so far is durable, and lets the batch linger. */
+    public void runAfterLazySync(Runnable action) {
+        syncActions.add(action);
+        startLinger();
+    }
+
+    /** Runs {@code action} once everything added so far is visible in the store. */
+    public void runAfterWrite(Runnable action) {
+        writeActions.add(action);
+        startLinger();
+    }
+
+    /** Makes sure that the open batch is submitted within the linger time. */
+    void startLinger() {
+        if (dueNanos == Long.MAX_VALUE) {
+            dueNanos = runtime.getNowNanos() + runtime.intervals().getLingerNanos();
+        }
+    }
+
+    /** Returns when the open batch must be submitted, or {@link Long#MAX_VALUE} if it is empty. */
+    public long getDueNanos() {
+        return isOpenBatchFull() ? 0 : dueNanos;
+    }
+
+    /** Submits the open batch. Recovery needs no batch below {@code neededSequence} once its writes are durable. */
+    public void submitBatch(long neededSequence) {
+        long sequence = openSequence++;
+        long batchBytes = openBytes + BATCH_OVERHEAD_BYTES;
+        boolean hasVotes = records.getGroupRecordsCount() > 0;
+        List<Runnable> afterSync = syncActions;
+        List<Runnable> afterWrite = writeActions;
+        redoSequence = Math.max(redoSequence, Math.min(neededSequence, sequence + 1));
+        StorageBatch batch = new StorageBatch(sequence, records.build(), writes, redoSequence);
+        records = WalBatch.newBuilder();
+        writes = new ArrayList<>();
+        syncActions = new ArrayList<>();
+        writeActions = new ArrayList<>();
+        openBytes = 0;
+        dueNanos = Long.MAX_VALUE;
+
+        unwrittenBytes += batchBytes;
+        unsyncedSubmitNanos.add(runtime.getNowNanos());
+        advanceRedoWindow(sequence, batchBytes);
+        runtime.events().countEvent(EventCounts.Event.WAL_BATCHES);
+        Runnable onSynced = () -> {
+            unsyncedSubmitNanos.remove();
+            syncedSequence = sequence;
+            syncedVoteSequence = hasVotes ? sequence : syncedVoteSequence;
+            afterSync.forEach(Runnable::run);
+        };
+        Runnable onWritten = () -> {
+            unwrittenBytes -= batchBytes;
+            writtenSequence = sequence;
+            afterWrite.forEach(Runnable::run);
+        };
+        runtime.environment().storage().submitBatch(batch, onSynced, onWritten);
+    }
+
+    private void advanceRedoWindow(long sequence, long batchBytes) {
+        walBytes += batchBytes;
+        redoWindow.add(new BatchEnd(sequence, walBytes));
+        while (walBytes - redoWindow.element().walBytes() > redoWindowBytes) {
+            expiredSequence = Math.max(expiredSequence, redoWindow.remove().sequence());
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.kopra.core.replica;
+
+import io.kopra.core.proto.Placement;
+import io.kopra.core.runtime.SiteSets;
+
+/** Questions about a group's placement. */
+public final class Placements {
+    private Placements() {}
+
+    /** Returns false for the placement at position 0, which has no home, rows or readers yet. */
+    public static boolean isAssigned(Placement placement) {
+        return placement.getFullSites() != 0;
+    }
+
+    /** Returns the sites that hold rows: the full sites and any promoted witness. */
+    public static int getRowSites(Placement placement) {
+        return placement.getFullSites() | placement.getPromotedSites();
+    }
+
+    public static boolean isRowSite(Placement placement, int site) {
+        return SiteSets.contains(getRowSites(placement), site);
+    }
+}

@@ -1,0 +1,27 @@
+package io.kopra.core.replica;
+
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.NodeRecord;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node finds on its disk.
+ *
+ * @param nodeRecord null, like {@code shardMap}, if the node is empty
+ * @param redoSequence the first batch that was replayed, or {@code lastSequence + 1}
+ * @param dirtyReplicas the replicas that are ahead of their stored headers, in order of first change
+ * @param unsettledAccepts the accepts that were in the recent change list, in WAL order
+ * @param behindCount the number of groups that are {@link WorkKind#BEHIND}
+ */
+public record RecoveredState(
+        @Nullable NodeRecord nodeRecord,
+        @Nullable ShardMap shardMap,
+        long lastSequence,
+        long redoSequence,
+        Collection<Replica> dirtyReplicas,
+        Collection<LoggedAccept> unsettledAccepts,
+        long behindCount) {
+    public record LoggedAccept(long sequence, String groupId, Mark logEnd) {}
+}

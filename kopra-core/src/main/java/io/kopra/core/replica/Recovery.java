@@ -1,0 +1,129 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.environment.Storage;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.core.proto.AcceptedEntries;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.WalBatch;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds a node's state from the store and the WAL. A record is skipped if its group's header is at least as new.
+ * Rows may be newer than their header; applying the same effects again, in order, ends in the same rows.
+ */
+public final class Recovery implements Replica.Effector {
+    private final Storage storage;
+    private final Map<String, Replica> dirtyReplicas = new LinkedHashMap<>();
+    private final ArrayDeque<RecoveredState.LoggedAccept> unsettledAccepts = new ArrayDeque<>();
+    private @Nullable NodeRecord nodeRecord;
+    private List<StoreWrite> writes = new ArrayList<>();
+    private long firstSequence = Long.MAX_VALUE;
+
+    private Recovery(Storage storage) {
+        this.storage = storage;
+    }
+
+    /** Blocks until the WAL is replayed. */
+    public static RecoveredState recoverState(Storage storage) {
+        Recovery recovery = new Recovery(storage);
+        long lastSequence = storage.replayWal(recovery::replayBatch);
+        try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+            return new RecoveredState(
+                    readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()),
+                    readMetadata(snapshot, StoreKeys.SHARD_MAP, ShardMap.parser()),
+                    lastSequence,
+                    Math.min(recovery.firstSequence, lastSequence + 1),
+                    recovery.dirtyReplicas.values(),
+                    recovery.unsettledAccepts,
+                    recovery.countBehindGroups(snapshot));
+        }
+    }
+
+    private List<StoreWrite> replayBatch(long sequence, WalBatch batch) {
+        firstSequence = Math.min(firstSequence, sequence);
+        writes = new ArrayList<>();
+        if (batch.hasNodeRecord()) {
+            nodeRecord = batch.getNodeRecord();
+            writes.add(new StoreWrite.Put(Table.METADATA, StoreKeys.NODE_RECORD, nodeRecord.toByteString()));
+        }
+        batch.getMetadataWritesList().forEach(write -> writes.add(BatchWriter.toStoreWrite(write)));
+        if (batch.getGroupRecordsCount() > 0) {
+            try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+                batch.getGroupRecordsList().forEach(record -> replayRecord(snapshot, sequence, record));
+            }
+        }
+        while (!unsettledAccepts.isEmpty() && unsettledAccepts.element().sequence() <= batch.getSettledSequence()) {
+            unsettledAccepts.remove();
+        }
+        return writes;
+    }
+
+    private void replayRecord(StoreSnapshot snapshot, long sequence, GroupRecord record) {
+        String groupId = record.getGroupId();
+        if (record.hasAccepted()) {
+            AcceptedEntries accepted = record.getAccepted();
+            long lastPosition = accepted.getFirstPosition() + accepted.getEntriesCount() - 1;
+            unsettledAccepts.add(new RecoveredState.LoggedAccept(
+                    sequence, groupId, Ballots.createMark(accepted.getBallot(), lastPosition)));
+        }
+        Replica replica = dirtyReplicas.get(groupId);
+        if (replica == null) {
+            if (nodeRecord == null) {
+                nodeRecord = Objects.requireNonNull(readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()));
+            }
+            int shard = Shards.computeShard(groupId, nodeRecord.getShardCount());
+            replica = ReplicaCodec.loadReplica(snapshot, groupId, shard, nodeRecord.getSite());
+            if (replica.lastSequence >= sequence) {
+                return;
+            }
+            replica.dirtySequence = sequence;
+            dirtyReplicas.put(groupId, replica);
+        }
+        replica.lastSequence = sequence;
+        replica.applyRecord(record, this);
+    }
+
+    private long countBehindGroups(StoreSnapshot snapshot) {
+        long[] count = {0};
+        ByteString start = StoreKeys.createWorkKey(WorkKind.BEHIND, ByteString.EMPTY);
+        snapshot.scanRange(Table.METADATA, start, start.concat(StoreKeys.GROUP_END), false, (_, _) -> {
+            count[0]++;
+            return true;
+        });
+        for (Replica replica : dirtyReplicas.values()) {
+            count[0] += Boolean.compare(
+                    WorkKind.BEHIND.isIn(replica.getWorkKinds()), WorkKind.BEHIND.isIn(replica.storedWorkKinds));
+        }
+        return count[0];
+    }
+
+    private static <T> @Nullable T readMetadata(StoreSnapshot snapshot, ByteString key, Parser<T> parser) {
+        ByteString value = snapshot.getValue(Table.METADATA, key);
+        return value == null ? null : StoredMessages.parseMessage(parser, value);
+    }
+
+    @Override
+    public void applyEffects(Replica replica, ByteString effects) {
+        writes.add(new StoreWrite.ApplyEffects(replica.createGroupKey(), effects));
+    }
+
+    @Override
+    public void handleCommit(Replica replica, Entry entry) {
+        // Watch history does not survive a restart.
+    }
+}

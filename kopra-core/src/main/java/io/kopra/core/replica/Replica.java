@@ -1,0 +1,382 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Mutation;
+import io.kopra.core.InvariantViolationError;
+import io.kopra.core.proto.AcceptedEntries;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.Skip;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one group.
+ *
+ * <p>{@code stablePosition <= commitPosition <= lastPosition}. Entries above the stable position are retained; those
+ * above the commit position are the tail, which is always on the heap. If the replica has rows, they are exactly at the
+ * commit position. Otherwise it is a witness, or a full replica that waits for a snapshot.
+ */
+public final class Replica {
+    /** Receives what applying a record means outside the replica. */
+    interface Effector {
+        void applyEffects(Replica replica, ByteString effects);
+
+        void handleCommit(Replica replica, Entry entry);
+    }
+
+    private static final ByteString DELETE_ALL_ROWS = Effects.newBuilder()
+            .addMutations(
+                    Mutation.newBuilder().setDeleteRange(KeyRange.newBuilder().setEnd(StoreKeys.GROUP_END)))
+            .build()
+            .toByteString();
+
+    private final String groupId;
+    private final int shard;
+    private final int site;
+
+    Ballot promisedBallot = Ballots.NONE;
+    Ballot acceptedBallot = Ballots.NONE;
+    long lastPosition;
+    long commitPosition;
+    long stablePosition;
+    GroupState state = GroupState.getDefaultInstance();
+    boolean hasRows = true;
+
+    @Nullable
+    Mark mark;
+
+    long historyOffset;
+
+    /** A suffix of the retained entries, ending at the last position. Null when empty. */
+    @Nullable
+    List<Entry> heapEntries;
+    /** Effects that were applied to the rows and may not be in the store yet, oldest first. Null when empty. */
+    @Nullable
+    List<ByteString> unwrittenEffects;
+
+    // What the store holds: entries in (storedStart, storedEnd], of which those through storedValidEnd are current.
+    long storedStart;
+    long storedEnd;
+    long storedValidEnd;
+    int storedWorkKinds;
+
+    // Maintained by ReplicaCache.
+    long lastSequence;
+    long dirtySequence;
+    int pinCount;
+    boolean isReferenced;
+    boolean isChanged;
+
+    /** Null unless the group is in use. Losing it costs time, never correctness. */
+    @Nullable
+    Activity activity;
+
+    Replica(String groupId, int shard, int site) {
+        this.groupId = groupId;
+        this.shard = shard;
+        this.site = site;
+    }
+
+    public String getGroupId() {
+        return groupId;
+    }
+
+    public int getShard() {
+        return shard;
+    }
+
+    public ByteString createGroupKey() {
+        return StoreKeys.createGroupKey(shard, groupId);
+    }
+
+    public Ballot getPromisedBallot() {
+        return promisedBallot;
+    }
+
+    public Ballot getAcceptedBallot() {
+        return acceptedBallot;
+    }
+
+    public long getLastPosition() {
+        return lastPosition;
+    }
+
+    public long getCommitPosition() {
+        return commitPosition;
+    }
+
+    public long getStablePosition() {
+        return stablePosition;
+    }
+
+    /** Returns the state at the commit position. Without rows it may be from a later committed position. */
+    public GroupState getState() {
+        return state;
+    }
+
+    /** Returns the state after {@code position}, which is the commit position or in the tail. */
+    public GroupState getStateAt(long position) {
+        return position == commitPosition ? state : getEntry(position).getState();
+    }
+
+    /** Returns the placement at the end of the log. */
+    public Placement getLatestPlacement() {
+        return getStateAt(lastPosition).getPlacement();
+    }
+
+    public boolean hasRows() {
+        return hasRows;
+    }
+
+    public boolean needsRows() {
+        return !hasRows && Placements.isRowSite(state.getPlacement(), site);
+    }
+
+    public boolean hasTail() {
+        return lastPosition > commitPosition;
+    }
+
+    /** Returns the highest accept of another voter that this replica cannot account for. */
+    public @Nullable Mark getMark() {
+        return mark;
+    }
+
+    public Mark getLogEnd() {
+        return Ballots.createMark(acceptedBallot, lastPosition);
+    }
+
+    /** Returns the higher of the log's end and the mark. */
+    public Mark getHighestKnownAccept() {
+        return mark == null ? getLogEnd() : Ballots.selectHigherMark(mark, getLogEnd());
+    }
+
+    /** Returns whether this replica has {@code position} as accepted in {@code ballot}, or what superseded it. */
+    public boolean accountsFor(Ballot ballot, long position) {
+        int order = Ballots.compareBallots(acceptedBallot, ballot);
+        return commitPosition >= position || order > 0 || (order == 0 && lastPosition >= position);
+    }
+
+    public long getHistoryOffset() {
+        return historyOffset;
+    }
+
+    public void setHistoryOffset(long historyOffset) {
+        this.historyOffset = historyOffset;
+    }
+
+    public Activity getActivity() {
+        if (activity == null) {
+            activity = new Activity();
+        }
+        return activity;
+    }
+
+    /** Keeps this replica in the cache until the matching {@link #unpin}. */
+    public void pin() {
+        pinCount++;
+    }
+
+    public void unpin() {
+        pinCount--;
+    }
+
+    public boolean isPinned() {
+        return pinCount > 0;
+    }
+
+    /** Returns the lowest position whose entry is on the heap; older retained entries are in the store. */
+    public long getFirstHeapPosition() {
+        return lastPosition + 1 - (heapEntries == null ? 0 : heapEntries.size());
+    }
+
+    public Entry getEntry(long position) {
+        if (heapEntries == null || position < getFirstHeapPosition() || position > lastPosition) {
+            throw createViolation("Entry is not on the heap: position=" + position);
+        }
+        return heapEntries.get((int) (position - getFirstHeapPosition()));
+    }
+
+    /** Returns a copy of the entries from {@code firstPosition} to the end of the log. */
+    public List<Entry> copyEntriesFrom(long firstPosition) {
+        List<Entry> entries = new ArrayList<>((int) (lastPosition + 1 - firstPosition));
+        for (long position = firstPosition; position <= lastPosition; position++) {
+            entries.add(getEntry(position));
+        }
+        return entries;
+    }
+
+    /** Returns the effects that a view of the store needs on top of it to show the rows at the commit position. */
+    public List<ByteString> copyUnwrittenEffects() {
+        return unwrittenEffects == null ? new ArrayList<>(0) : new ArrayList<>(unwrittenEffects);
+    }
+
+    public int countUnwrittenEffects() {
+        return unwrittenEffects == null ? 0 : unwrittenEffects.size();
+    }
+
+    /** Returns the mask of {@link WorkKind}s that apply now. */
+    public int getWorkKinds() {
+        int kinds = hasRows && state.getOutboxMessageCount() > 0 ? WorkKind.OUTBOX.getMask() : 0;
+        if (mark != null || needsRows()) {
+            return kinds | WorkKind.BEHIND.getMask();
+        }
+        if (hasTail()) {
+            return kinds | WorkKind.TAIL.getMask();
+        }
+        return stablePosition < commitPosition ? kinds | WorkKind.RETAINED.getMask() : kinds;
+    }
+
+    /** The only way in which the durable state changes, both live and in recovery. */
+    void applyRecord(GroupRecord record, Effector effector) {
+        if (record.hasPromisedBallot()) {
+            raisePromise(record.getPromisedBallot());
+        }
+        if (record.getDropsRows()) {
+            hasRows = false;
+            effector.applyEffects(this, DELETE_ALL_ROWS);
+        }
+        for (int index = 0; index < record.getSnapshotEffectsCount(); index++) {
+            effector.applyEffects(this, record.getSnapshotEffects(index));
+        }
+        if (record.hasSkip()) {
+            skipEntries(record.getSkip());
+        }
+        if (record.hasInstalledState()) {
+            state = record.getInstalledState();
+            hasRows = true;
+        }
+        for (int index = 0; index < record.getLearnedEntriesCount(); index++) {
+            learnEntry(record.getLearnedEntries(index));
+            commitNextEntry(effector);
+        }
+        if (record.hasAccepted()) {
+            acceptEntries(record.getAccepted());
+        }
+        while (commitPosition < record.getCommitPosition()) {
+            commitNextEntry(effector);
+        }
+        if (record.getStablePosition() > stablePosition) {
+            trimEntries(record.getStablePosition());
+        }
+        if (record.hasMark()) {
+            raisePromise(record.getMark().getBallot());
+            mark = mark == null ? record.getMark() : Ballots.selectHigherMark(mark, record.getMark());
+        }
+        if (mark != null && accountsFor(mark.getBallot(), mark.getPosition())) {
+            mark = null;
+        }
+    }
+
+    private void raisePromise(Ballot ballot) {
+        if (Ballots.isHigher(ballot, promisedBallot)) {
+            promisedBallot = ballot;
+        }
+    }
+
+    private void acceptEntries(AcceptedEntries accepted) {
+        long firstPosition = accepted.getFirstPosition();
+        if (firstPosition <= commitPosition
+                || firstPosition > lastPosition + 1
+                || Ballots.isHigher(promisedBallot, accepted.getBallot())) {
+            throw createViolation("Invalid accept: firstPosition=%d, round=%d"
+                    .formatted(firstPosition, accepted.getBallot().getRound()));
+        }
+        raisePromise(accepted.getBallot());
+        acceptedBallot = promisedBallot;
+        if (heapEntries != null && firstPosition <= lastPosition) {
+            heapEntries
+                    .subList((int) (firstPosition - getFirstHeapPosition()), heapEntries.size())
+                    .clear();
+            lastPosition = firstPosition - 1;
+            storedValidEnd = Math.min(storedValidEnd, lastPosition);
+        }
+        for (int index = 0; index < accepted.getEntriesCount(); index++) {
+            appendEntry(accepted.getEntries(index));
+        }
+    }
+
+    /**
+     * Puts the entry that is known to be committed at the next position. If it replaces a different one, the rest of the
+     * tail stays: a higher ballot chose the entry, so every majority outranks this tail and never adopts it.
+     */
+    private void learnEntry(Entry entry) {
+        if (heapEntries != null && hasTail()) {
+            heapEntries.set((int) (commitPosition + 1 - getFirstHeapPosition()), entry);
+            storedValidEnd = Math.min(storedValidEnd, commitPosition);
+        } else {
+            appendEntry(entry);
+        }
+    }
+
+    private void appendEntry(Entry entry) {
+        if (heapEntries == null) {
+            heapEntries = new ArrayList<>(1);
+        }
+        heapEntries.add(entry);
+        lastPosition++;
+    }
+
+    private void commitNextEntry(Effector effector) {
+        Entry entry = getEntry(commitPosition + 1);
+        commitPosition++;
+        state = entry.getState();
+        if (commitPosition == 1 && !Placements.isRowSite(state.getPlacement(), site)) {
+            hasRows = false;
+        }
+        if (hasRows && !entry.getEffects().isEmpty()) {
+            effector.applyEffects(this, entry.getEffects());
+        }
+        effector.handleCommit(this, entry);
+    }
+
+    private void skipEntries(Skip skip) {
+        if (skip.getPosition() <= commitPosition || (hasRows && commitPosition > 0)) {
+            throw createViolation("Invalid skip: position=" + skip.getPosition());
+        }
+        dropHeapEntries(skip.getPosition());
+        hasRows = false;
+        state = skip.getState();
+        lastPosition = Math.max(lastPosition, skip.getPosition());
+        commitPosition = skip.getPosition();
+        stablePosition = commitPosition;
+    }
+
+    private void trimEntries(long position) {
+        if (position > commitPosition) {
+            throw createViolation("Stable position is not committed: position=" + position);
+        }
+        stablePosition = position;
+        dropHeapEntries(position);
+    }
+
+    /** Removes the entries through {@code position} from the heap. */
+    void dropHeapEntries(long position) {
+        if (position >= lastPosition) {
+            heapEntries = null;
+        } else if (heapEntries != null && position >= getFirstHeapPosition()) {
+            heapEntries
+                    .subList(0, (int) (position + 1 - getFirstHeapPosition()))
+                    .clear();
+        }
+    }
+
+    private InvariantViolationError createViolation(String problem) {
+        return new InvariantViolationError(
+                "%s, groupId=%s, promisedRound=%d, stablePosition=%d, commitPosition=%d, lastPosition=%d"
+                        .formatted(
+                                problem,
+                                groupId,
+                                promisedBallot.getRound(),
+                                stablePosition,
+                                commitPosition,
+                                lastPosition));
+    }
+}

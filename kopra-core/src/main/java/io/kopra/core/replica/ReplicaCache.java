@@ -1,0 +1,316 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas on the heap: loads them on demand, logs their changes, writes them back, and evicts idle ones.
+ *
+ * <p>A {@link Replica} reference is valid until the end of the iteration, while it is pinned, and in the actions of a
+ * batch that holds one of its records.
+ */
+public final class ReplicaCache {
+    /** Learns of each committed entry as it is applied, in order. It must not change the replica's durable state. */
+    public interface CommitListener {
+        void handleCommit(Replica replica, Entry entry);
+    }
+
+    /** Bounds the pause that write-back adds to one batch. */
+    private static final int MAX_WRITE_BACKS_PER_BATCH = 4096;
+
+    private static final int MAX_WAITING_ACTIONS = 100_000;
+
+    private record DirtyReplica(Replica replica, long sequence) {}
+
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final BatchWriter batches;
+    private final Map<String, Replica> replicas = new HashMap<>();
+    private final Map<String, List<Consumer<Replica>>> loadingGroups = new HashMap<>();
+    /** Every cached replica that is not being evicted, in second-chance order. */
+    private final ArrayDeque<Replica> evictionQueue = new ArrayDeque<>();
+    /** In order of first change. An element is obsolete if its replica has been written back since. */
+    private final ArrayDeque<DirtyReplica> dirtyQueue = new ArrayDeque<>();
+
+    private final ArrayDeque<Replica> changedReplicas = new ArrayDeque<>();
+    private final List<Replica> requestedWriteBacks = new ArrayList<>();
+    private final List<CommitListener> commitListeners = new ArrayList<>();
+    private final Replica.Effector effector = new LiveEffector();
+    private long behindCount;
+    private int waitingActionCount;
+
+    public ReplicaCache(NodeRuntime runtime, Topology topology, BatchWriter batches, RecoveredState recovered) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.batches = batches;
+        behindCount = recovered.behindCount();
+        for (Replica replica : recovered.dirtyReplicas()) {
+            insertReplica(replica);
+            dirtyQueue.add(new DirtyReplica(replica, replica.dirtySequence));
+        }
+    }
+
+    public void addCommitListener(CommitListener listener) {
+        commitListeners.add(listener);
+    }
+
+    /** Returns the number of groups on this node, cached or not, that are {@link WorkKind#BEHIND}. */
+    public long getBehindCount() {
+        return behindCount;
+    }
+
+    /** Returns whether so much work waits for the disk that new work should be dropped. */
+    public boolean isBacklogged() {
+        return waitingActionCount > MAX_WAITING_ACTIONS;
+    }
+
+    /** Returns the group's replica if it is cached. */
+    public @Nullable Replica findReplica(String groupId) {
+        Replica replica = replicas.get(groupId);
+        if (replica != null) {
+            replica.isReferenced = true;
+        }
+        return replica;
+    }
+
+    /** Runs {@code action} with the group's replica: now if it is cached, or else in order after it is loaded. */
+    public void withReplica(String groupId, Consumer<Replica> action) {
+        Replica cached = findReplica(groupId);
+        if (cached != null) {
+            action.accept(cached);
+            return;
+        }
+        waitingActionCount++;
+        loadingGroups.computeIfAbsent(groupId, this::startLoad).add(action);
+    }
+
+    private List<Consumer<Replica>> startLoad(String groupId) {
+        int shard = topology.computeShard(groupId);
+        int site = topology.getSite();
+        List<Consumer<Replica>> actions = new ArrayList<>(2);
+        runtime.events().countEvent(EventCounts.Event.LOADED_REPLICAS);
+        runtime.queryStore(snapshot -> ReplicaCodec.loadReplica(snapshot, groupId, shard, site), replica -> {
+            loadingGroups.remove(groupId);
+            waitingActionCount -= actions.size();
+            insertReplica(replica);
+            actions.forEach(action -> action.accept(replica));
+        });
+        return actions;
+    }
+
+    private void insertReplica(Replica replica) {
+        replicas.put(replica.getGroupId(), replica);
+        evictionQueue.add(replica);
+    }
+
+    /** Applies {@code record} to the replica, and appends it to the open batch. */
+    public void logRecord(Replica replica, GroupRecord.Builder record) {
+        GroupRecord built = record.setGroupId(replica.getGroupId()).build();
+        boolean wasBehind = WorkKind.BEHIND.isIn(replica.getWorkKinds());
+        replica.applyRecord(built, effector);
+        behindCount += Boolean.compare(WorkKind.BEHIND.isIn(replica.getWorkKinds()), wasBehind);
+        batches.appendRecord(built);
+        replica.lastSequence = batches.getOpenSequence();
+        if (replica.dirtySequence == 0) {
+            replica.dirtySequence = replica.lastSequence;
+            dirtyQueue.add(new DirtyReplica(replica, replica.dirtySequence));
+        }
+        markChanged(replica);
+    }
+
+    /** Marks the replica if it cannot account for {@code accept}. */
+    public void logMarkIfBehind(Replica replica, Mark accept) {
+        Mark mark = replica.getMark();
+        if (!replica.accountsFor(accept.getBallot(), accept.getPosition())
+                && (mark == null || !Ballots.selectHigherMark(mark, accept).equals(mark))) {
+            logRecord(replica, GroupRecord.newBuilder().setMark(accept));
+        }
+    }
+
+    /** Raises the replica's promise to {@code ballot} if it is lower. */
+    public void logPromiseIfHigher(Replica replica, Ballot ballot) {
+        if (Ballots.isHigher(ballot, replica.getPromisedBallot())) {
+            logRecord(replica, GroupRecord.newBuilder().setPromisedBallot(ballot));
+        }
+    }
+
+    /** Queues the replica, so that each role that waits on it looks at it again in this iteration. */
+    public void markChanged(Replica replica) {
+        if (!replica.isChanged) {
+            replica.isChanged = true;
+            changedReplicas.add(replica);
+        }
+    }
+
+    public @Nullable Replica pollChangedReplica() {
+        Replica replica = changedReplicas.poll();
+        if (replica != null) {
+            replica.isChanged = false;
+        }
+        return replica;
+    }
+
+    /** Returns whether every change to the replica is in the synced WAL. */
+    public boolean isDurable(Replica replica) {
+        return replica.lastSequence <= batches.getSyncedSequence();
+    }
+
+    /** Has the replica written to the store with the next batch, if the work index is out of date for it. */
+    public void updateWorkIndex(Replica replica) {
+        if (replica.getWorkKinds() != replica.storedWorkKinds) {
+            requestedWriteBacks.add(replica);
+            batches.startLinger();
+        }
+    }
+
+    /** Writes back every replica that is dirty now, a batch at a time, and runs {@code onStored} when the store has them. */
+    public void storeAllReplicas(Runnable onStored) {
+        batches.expireAllBatches();
+        awaitWriteBack(batches.getOpenSequence(), onStored);
+    }
+
+    private void awaitWriteBack(long sequence, Runnable onStored) {
+        DirtyReplica oldest = dirtyQueue.peek();
+        boolean isWrittenBack = oldest == null || oldest.sequence() > sequence;
+        batches.runAfterWrite(isWrittenBack ? onStored : () -> awaitWriteBack(sequence, onStored));
+    }
+
+    /** Returns the replica's rows at its commit position, for use on a worker. The caller closes the view. */
+    public RowView openRowView(Replica replica) {
+        return new RowView(
+                runtime.environment().storage().acquireSnapshot(),
+                replica.createGroupKey(),
+                new RowOverlay(replica.copyUnwrittenEffects()));
+    }
+
+    /** Runs {@code query} on a worker, against the replica's rows at its commit position. */
+    public <T> void queryRows(Replica replica, Function<RowView, T> query, Consumer<T> onResult) {
+        RowView rows = openRowView(replica);
+        runtime.environment()
+                .workers()
+                .submitJob(
+                        () -> {
+                            try (rows) {
+                                return query.apply(rows);
+                            }
+                        },
+                        onResult);
+    }
+
+    /**
+     * Evicts replicas, and submits the open batch if it is due. Headers are encoded here, after the batch's last record,
+     * so that a header's sequence covers its whole batch.
+     *
+     * @param neededSequence the first batch that the change list needs after a crash
+     */
+    public void finishBatch(long neededSequence) {
+        boolean isDue = batches.getDueNanos() <= runtime.getNowNanos();
+        evictReplicas(isDue);
+        if (!isDue) {
+            return;
+        }
+        requestedWriteBacks.forEach(this::writeBack);
+        requestedWriteBacks.clear();
+        for (int count = 0; !dirtyQueue.isEmpty() && count < MAX_WRITE_BACKS_PER_BATCH; ) {
+            DirtyReplica oldest = dirtyQueue.element();
+            if (oldest.replica().dirtySequence == oldest.sequence()) {
+                if (oldest.sequence() > batches.getExpiredSequence()) {
+                    break;
+                }
+                writeBack(oldest.replica());
+                count++;
+            }
+            dirtyQueue.remove();
+        }
+        DirtyReplica oldest = dirtyQueue.peek();
+        batches.submitBatch(oldest == null ? neededSequence : Math.min(neededSequence, oldest.sequence()));
+    }
+
+    private void writeBack(Replica replica) {
+        if (replica.dirtySequence == 0) {
+            return;
+        }
+        runtime.events().countEvent(EventCounts.Event.WRITTEN_HEADERS);
+        replica.dirtySequence = 0;
+        replica.lastSequence = batches.getOpenSequence();
+        ReplicaCodec.storeReplica(replica, replica.lastSequence, batches.getOpenWrites());
+        if (replica.heapEntries != null) {
+            long storedCommitPosition = replica.commitPosition;
+            batches.runAfterWrite(() -> replica.dropHeapEntries(storedCommitPosition));
+        } else if (replica.activity != null && replica.activity.forwardedReadCounts == null && !replica.isPinned()) {
+            replica.activity = null;
+        }
+    }
+
+    private void evictReplicas(boolean canWriteBack) {
+        int maxCachedGroups = runtime.settings().capacity().maxCachedGroups();
+        int visitCount = Math.min(evictionQueue.size(), 4 * MAX_WRITE_BACKS_PER_BATCH);
+        for (; visitCount > 0 && evictionQueue.size() > maxCachedGroups; visitCount--) {
+            Replica replica = evictionQueue.element();
+            if (replica.isReferenced || replica.isPinned() || replica.isChanged) {
+                replica.isReferenced = false;
+                evictionQueue.add(evictionQueue.remove());
+            } else if (isStored(replica)) {
+                replicas.remove(evictionQueue.remove().getGroupId());
+            } else if (canWriteBack) {
+                writeBack(evictionQueue.remove());
+                batches.runAfterWrite(() -> finishEviction(replica));
+            } else {
+                batches.startLinger(); // Opens a batch, whose submission continues the eviction.
+                return;
+            }
+        }
+    }
+
+    private void finishEviction(Replica replica) {
+        if (isStored(replica) && !replica.isReferenced && !replica.isPinned() && !replica.isChanged) {
+            replicas.remove(replica.getGroupId());
+        } else {
+            evictionQueue.add(replica);
+        }
+    }
+
+    private boolean isStored(Replica replica) {
+        return replica.dirtySequence == 0 && replica.lastSequence <= batches.getWrittenSequence();
+    }
+
+    private final class LiveEffector implements Replica.Effector {
+        @Override
+        public void applyEffects(Replica replica, ByteString effects) {
+            batches.addWrite(new StoreWrite.ApplyEffects(replica.createGroupKey(), effects));
+            if (replica.unwrittenEffects == null) {
+                replica.unwrittenEffects = new ArrayList<>(1);
+            }
+            List<ByteString> unwritten = replica.unwrittenEffects;
+            unwritten.add(effects);
+            batches.runAfterWrite(() -> {
+                unwritten.removeFirst();
+                if (unwritten.isEmpty()) {
+                    replica.unwrittenEffects = null;
+                }
+            });
+        }
+
+        @Override
+        public void handleCommit(Replica replica, Entry entry) {
+            for (CommitListener listener : commitListeners) {
+                listener.handleCommit(replica, entry);
+            }
+        }
+    }
+}

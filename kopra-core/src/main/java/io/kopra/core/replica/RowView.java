@@ -1,0 +1,96 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.PageBuilder;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All row spaces of one group at one position: a snapshot of the store under an overlay. The snapshot may already hold
+ * some of the overlay's effects, which changes nothing, because effects are puts and deletes. Reads block.
+ */
+public final class RowView implements RowReader, AutoCloseable {
+    private final StoreSnapshot snapshot;
+    private final ByteString groupKey;
+    private final RowOverlay overlay;
+    private final RowReader storedRows = new StoredRows();
+
+    public RowView(StoreSnapshot snapshot, ByteString groupKey, RowOverlay overlay) {
+        this.snapshot = snapshot;
+        this.groupKey = groupKey;
+        this.overlay = overlay;
+    }
+
+    @Override
+    public @Nullable ByteString getValue(ByteString key) {
+        return overlay.readThrough(storedRows).getValue(key);
+    }
+
+    @Override
+    public QueryResult scanRows(Scan scan) {
+        return overlay.readThrough(storedRows).scanRows(scan);
+    }
+
+    /** Passes the rows from {@code startKey} on to {@code visitor} while it returns true. */
+    public void visitRows(ByteString startKey, Predicate<Row> visitor) {
+        for (ByteString nextKey = startKey; ; ) {
+            QueryResult page = scanRows(Scan.newBuilder()
+                    .setRange(KeyRange.newBuilder().setStart(nextKey))
+                    .build());
+            for (Row row : page.getRowsList()) {
+                if (!visitor.test(row)) {
+                    return;
+                }
+            }
+            if (!page.getHasMore()) {
+                return;
+            }
+            nextKey = StoreKeys.createSuccessorKey(page.getRowsList().getLast().getKey());
+        }
+    }
+
+    /** Returns a checksum of all keys and values. */
+    public long computeChecksum() {
+        CRC32C checksum = new CRC32C();
+        visitRows(ByteString.EMPTY, row -> {
+            checksum.update(row.toByteArray());
+            return true;
+        });
+        return checksum.getValue();
+    }
+
+    @Override
+    public void close() {
+        snapshot.close();
+    }
+
+    private final class StoredRows implements RowReader {
+        @Override
+        public @Nullable ByteString getValue(ByteString key) {
+            return snapshot.getValue(Table.ROWS, groupKey.concat(key));
+        }
+
+        @Override
+        public QueryResult scanRows(Scan scan) {
+            KeyRange range = scan.getRange();
+            ByteString start = groupKey.concat(range.getStart());
+            ByteString end = groupKey.concat(range.getEnd().isEmpty() ? StoreKeys.GROUP_END : range.getEnd());
+            PageBuilder page = new PageBuilder(scan);
+            snapshot.scanRange(
+                    Table.ROWS,
+                    start,
+                    end,
+                    scan.getIsReverse(),
+                    (key, value) -> page.addRow(key.substring(groupKey.size()), value));
+            return page.build();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** The layout of the store's keys. docs/storage.md lists it. */
+public final class StoreKeys {
+    /** Above every row key of a group, because no row space starts with this byte. */
+    public static final ByteString GROUP_END = ByteString.copyFrom(new byte[] {(byte) 0xFF});
+
+    public static final ByteString NODE_RECORD = ByteString.copyFromUtf8("n");
+    public static final ByteString SHARD_MAP = ByteString.copyFromUtf8("m");
+
+    private static final byte CHANGE_LIST_TAG = 'c';
+    private static final byte WORK_INDEX_TAG = 'w';
+    private static final int GROUP_ID_OFFSET = 8;
+
+    private StoreKeys() {}
+
+    /**
+     * Returns a group's key in HEADERS and its prefix elsewhere: shard, hash, id length, id. The hash makes the first 6
+     * bytes nearly unique, which the store's prefix Bloom filter needs.
+     */
+    public static ByteString createGroupKey(int shard, String groupId) {
+        byte[] id = groupId.getBytes(StandardCharsets.UTF_8);
+        return wrapKey(ByteBuffer.allocate(GROUP_ID_OFFSET + id.length)
+                .putShort((short) shard)
+                .putInt(groupId.hashCode() * 0x9E3779B9)
+                .putShort((short) id.length)
+                .put(id));
+    }
+
+    public static String parseGroupId(ByteString groupKey) {
+        return groupKey.substring(GROUP_ID_OFFSET).toStringUtf8();
+    }
+
+    /** Returns the lowest key of {@code shard} in HEADERS, ROWS and ENTRIES. */
+    public static ByteString createShardKey(int shard) {
+        return wrapKey(ByteBuffer.allocate(2).putShort((short) shard));
+    }
+
+    public static ByteString createEntryKey(ByteString groupKey, long position) {
+        return groupKey.concat(wrapKey(ByteBuffer.allocate(8).putLong(position)));
+    }
+
+    public static ByteString createChangeListKey(int memberId, long sequence) {
+        return wrapKey(
+                ByteBuffer.allocate(13).put(CHANGE_LIST_TAG).putInt(memberId).putLong(sequence));
+    }
+
+    /** Returns the position of an entry key, or the sequence of a change list key. */
+    public static long parseTrailingLong(ByteString key) {
+        return key.substring(key.size() - 8).asReadOnlyByteBuffer().getLong();
+    }
+
+    public static ByteString createWorkKey(WorkKind kind, ByteString groupKey) {
+        return wrapKey(ByteBuffer.allocate(2).put(WORK_INDEX_TAG).put(kind.getTag()))
+                .concat(groupKey);
+    }
+
+    public static String parseWorkGroupId(ByteString workKey) {
+        return parseGroupId(workKey.substring(2));
+    }
+
+    /** Returns the lowest key that is higher than {@code key}. */
+    public static ByteString createSuccessorKey(ByteString key) {
+        return key.concat(ByteString.copyFrom(new byte[1]));
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Every caller allocates the buffer and fills it.
+    private static ByteString wrapKey(ByteBuffer key) {
+        return UnsafeByteOperations.unsafeWrap(key.array());
+    }
+}

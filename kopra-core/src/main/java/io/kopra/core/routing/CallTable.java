@@ -1,0 +1,93 @@
+package io.kopra.core.routing;
+
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Response;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.proto.Call;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The admitted calls of a node. It bounds their memory, and ends each one that times out or has no majority. */
+public final class CallTable {
+    /** After this many routings, the client's backoff takes over. That breaks a duel of two candidates. */
+    static final int MAX_RETRIES = 3;
+
+    /** The heap that a call takes besides its request, roughly. */
+    private static final long CALL_OVERHEAD_BYTES = 256;
+
+    private final NodeContext context;
+    private final Consumer<PendingCall> router;
+    private final Set<PendingCall> calls = new LinkedHashSet<>();
+    private long byteCount;
+
+    public CallTable(NodeContext context, Consumer<PendingCall> router) {
+        this.context = context;
+        this.router = router;
+    }
+
+    public void admitCall(Call call, PendingCall.Origin origin, Consumer<Response> onResponse) {
+        int shard = context.topology().computeShard(call.getRequest().getGroupId());
+        PendingCall pending = new PendingCall(this, call, shard, origin, onResponse);
+        calls.add(pending);
+        byteCount += estimateBytes(pending);
+        context.countEvent(EventCounts.Event.REQUESTS);
+        if ((calls.size() > 1
+                        && byteCount > context.runtime().settings().capacity().maxBufferedBytes())
+                || context.replicas().isBacklogged()) {
+            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+            pending.fail(
+                    ErrorCode.OVERLOADED,
+                    "Node %s has %d pending requests"
+                            .formatted(context.runtime().settings().nodeName(), calls.size()));
+        } else {
+            routeCall(pending);
+        }
+    }
+
+    void routeCall(PendingCall call) {
+        router.accept(call);
+    }
+
+    void removeCall(PendingCall call) {
+        calls.remove(call);
+        byteCount -= estimateBytes(call);
+    }
+
+    /** Called once per tick. */
+    public void expireCalls() {
+        long nowNanos = context.getNowNanos();
+        for (PendingCall call : new ArrayList<>(calls)) {
+            VoterSet voters = context.topology().findVotersIfVoting(call.getShard());
+            if (voters != null && needsMajority(call) && !voters.hasLiveMajority()) {
+                failWithoutMajority(call, voters);
+            } else if (nowNanos >= call.getOrigin().deadlineNanos()) {
+                call.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "The request timed out at node "
+                                + context.runtime().settings().nodeName());
+            }
+        }
+    }
+
+    private static boolean needsMajority(PendingCall call) {
+        Consistency consistency = call.getRequest().getRead().getConsistency();
+        return consistency != Consistency.SNAPSHOT && consistency != Consistency.PINNED;
+    }
+
+    public static void failWithoutMajority(PendingCall call, VoterSet voters) {
+        call.fail(
+                ErrorCode.NO_MAJORITY,
+                "Only %d of the group's %d voters are reachable"
+                        .formatted(SiteSets.countSites(voters.getLiveSites()), voters.getSiteCount()));
+    }
+
+    private static long estimateBytes(PendingCall call) {
+        return CALL_OVERHEAD_BYTES + call.getCall().getSerializedSize();
+    }
+}

@@ -1,0 +1,142 @@
+package io.kopra.core.routing;
+
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Shard;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.proto.ForwardedCall;
+import io.kopra.core.proto.ForwardedResponse;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Passes calls to other nodes. A write is passed on once: if no response comes, its outcome is unknown, and only the
+ * client sends it again, flagged. A read is routed again.
+ */
+public final class Forwarder {
+    /** The slowest transfer that a forward's timeout allows for: 1 MB/s. */
+    private static final long NANOS_PER_BYTE = 1000;
+
+    private record Forward(PendingCall call, int memberId, long deadlineNanos) {}
+
+    private final NodeContext context;
+    private final Map<Long, Forward> forwards = new LinkedHashMap<>();
+    /** The members that are not peers, and so have no heartbeats, and that have let a call time out. */
+    private final Map<Integer, Long> unresponsiveUntilNanos = new HashMap<>();
+
+    private long lastForwardId;
+
+    public Forwarder(NodeContext context) {
+        this.context = context;
+        lastForwardId = (long) context.incarnation() << 40;
+    }
+
+    /** Passes {@code call} to the voter of {@code site}, which will not pass it back here. */
+    public void forwardToSite(PendingCall call, VoterSet voters, int site) {
+        forwardCall(call, voters.getMemberId(site), call.getOrigin().declinedSites() | SiteSets.of(context.getSite()));
+    }
+
+    /** Passes a call for a shard in which this node does not vote to a node that does, in this site if possible. */
+    void forwardToShard(PendingCall call) {
+        Shard shard = context.topology().getShardMap().getShards(call.getShard());
+        int siteCount = shard.getMemberIdsCount();
+        for (int offset = 0; offset < siteCount; offset++) {
+            int site = (context.getSite() + offset) % siteCount;
+            int memberId = shard.getMemberIds(site);
+            if (!SiteSets.contains(shard.getJoiningSites() | call.getOrigin().declinedSites(), site)
+                    && isResponsive(memberId)) {
+                forwardCall(call, memberId, call.getOrigin().declinedSites());
+                return;
+            }
+        }
+        call.fail(ErrorCode.UNAVAILABLE, "No voter of shard %d is reachable".formatted(call.getShard()));
+    }
+
+    private boolean isResponsive(int memberId) {
+        Peer peer = context.topology().findPeer(memberId);
+        return peer != null
+                ? !peer.isSuspected()
+                : context.getNowNanos() >= unresponsiveUntilNanos.getOrDefault(memberId, 0L);
+    }
+
+    private void forwardCall(PendingCall call, int memberId, int declinedSites) {
+        long nowNanos = context.getNowNanos();
+        int callBytes = call.getCall().getSerializedSize();
+        long timeoutNanos = call.getOrigin().deadlineNanos() - nowNanos;
+        if (!call.getRequest().hasWatch()) {
+            // Long enough for a commit that waits out a lease, and short enough to retry after a lost frame.
+            timeoutNanos =
+                    Math.min(timeoutNanos, context.getIntervals().leaseNanos() * 3 / 2 + callBytes * NANOS_PER_BYTE);
+        }
+        call.setMayTakeEffect(call.isWrite());
+        forwards.put(
+                ++lastForwardId,
+                new Forward(
+                        call,
+                        memberId,
+                        nowNanos + timeoutNanos + context.getIntervals().getRetryNanos()));
+        ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
+                .setForwardId(lastForwardId)
+                .setCall(call.getCall())
+                .setTimeoutMillis(Math.clamp(timeoutNanos / 1_000_000, 0, Integer.MAX_VALUE))
+                .setOriginSite(call.getOrigin().site())
+                .setDeclinedSites(declinedSites);
+        context.countEvent(EventCounts.Event.FORWARDED_REQUESTS);
+        sendMessage(
+                memberId, NodeMessage.newBuilder().setForwardedCall(forwarded).build());
+    }
+
+    public void handleCall(int memberId, ForwardedCall forwarded, CallTable calls) {
+        long deadlineNanos = context.getNowNanos() + forwarded.getTimeoutMillis() * 1_000_000L;
+        PendingCall.Origin origin =
+                new PendingCall.Origin(forwarded.getOriginSite(), forwarded.getDeclinedSites(), deadlineNanos);
+        long forwardId = forwarded.getForwardId();
+        calls.admitCall(forwarded.getCall(), origin, response -> {
+            ForwardedResponse.Builder reply =
+                    ForwardedResponse.newBuilder().setForwardId(forwardId).setResponse(response);
+            sendMessage(
+                    memberId,
+                    NodeMessage.newBuilder().setForwardedResponse(reply).build());
+        });
+    }
+
+    public void handleResponse(ForwardedResponse response) {
+        Forward forward = forwards.remove(response.getForwardId());
+        if (forward != null) {
+            forward.call().respond(response.getResponse());
+        }
+    }
+
+    /** Gives up on the forwards that are overdue or went to a suspected peer. Called once per tick. */
+    public void expireForwards() {
+        long nowNanos = context.getNowNanos();
+        List<Forward> expired = new ArrayList<>();
+        forwards.values().removeIf(forward -> {
+            Peer peer = context.topology().findPeer(forward.memberId());
+            return (nowNanos >= forward.deadlineNanos() || (peer != null && peer.isSuspected()))
+                    && expired.add(forward);
+        });
+        unresponsiveUntilNanos.values().removeIf(untilNanos -> untilNanos <= nowNanos);
+        for (Forward forward : expired) {
+            unresponsiveUntilNanos.put(
+                    forward.memberId(), nowNanos + 3 * context.getIntervals().leaseNanos());
+            if (forward.call().isWrite()) {
+                forward.call().fail(ErrorCode.OUTCOME_UNKNOWN, "No response from member " + forward.memberId());
+            } else {
+                forward.call().retry();
+            }
+        }
+    }
+
+    private void sendMessage(int memberId, NodeMessage message) {
+        context.messenger().sendToMember(memberId, Messenger.selectLane(message.getSerializedSize()), message);
+    }
+}

@@ -1,0 +1,96 @@
+package io.kopra.core.routing;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
+import java.util.function.Consumer;
+
+/** A request that has been admitted and not yet answered. The first response wins; later ones are ignored. */
+public final class PendingCall {
+    private final CallTable table;
+    private final Call call;
+    private final Origin origin;
+    private final Consumer<Response> onResponse;
+    private final int shard;
+    private boolean mayTakeEffect;
+    private boolean isDone;
+    private int retryCount;
+
+    /**
+     * Where a call comes from.
+     *
+     * @param site the site of the node that received it from the client
+     * @param declinedSites the sites that have passed it on
+     */
+    public record Origin(int site, int declinedSites, long deadlineNanos) {}
+
+    PendingCall(CallTable table, Call call, int shard, Origin origin, Consumer<Response> onResponse) {
+        this.table = table;
+        this.call = call;
+        this.shard = shard;
+        this.origin = origin;
+        this.onResponse = onResponse;
+    }
+
+    public Call getCall() {
+        return call;
+    }
+
+    public Request getRequest() {
+        return call.getRequest();
+    }
+
+    public int getShard() {
+        return shard;
+    }
+
+    public Origin getOrigin() {
+        return origin;
+    }
+
+    public boolean isWrite() {
+        return !getRequest().hasRead() && !getRequest().hasWatch();
+    }
+
+    public boolean isDone() {
+        return isDone;
+    }
+
+    /** Says whether the write may be in a log, here or elsewhere. While it may, a failure has an unknown outcome. */
+    public void setMayTakeEffect(boolean mayTakeEffect) {
+        this.mayTakeEffect = mayTakeEffect;
+    }
+
+    public void respond(Response response) {
+        if (!isDone) {
+            isDone = true;
+            table.removeCall(this);
+            onResponse.accept(response.toBuilder()
+                    .setRequestId(getRequest().getRequestId())
+                    .build());
+        }
+    }
+
+    /** Responds with an error. The code becomes {@code OUTCOME_UNKNOWN} if the write may still take effect. */
+    public void fail(ErrorCode code, String message) {
+        respond(createErrorResponse(mayTakeEffect ? ErrorCode.OUTCOME_UNKNOWN : code, message));
+    }
+
+    /** Routes the call again, after the node that it waited for turned out not to serve it. It has had no effect. */
+    public void retry() {
+        mayTakeEffect = false;
+        if (++retryCount > CallTable.MAX_RETRIES) {
+            fail(ErrorCode.UNAVAILABLE, "The leader of the group is changing");
+        } else if (!isDone) {
+            table.routeCall(this);
+        }
+    }
+
+    public static Response createErrorResponse(ErrorCode code, String message) {
+        return Response.newBuilder()
+                .setError(KopraException.createError(code, message))
+                .build();
+    }
+}

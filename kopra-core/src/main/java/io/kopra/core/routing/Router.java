@@ -1,0 +1,84 @@
+package io.kopra.core.routing;
+
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.core.NodeContext;
+import io.kopra.core.catchup.Repairer;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.read.ReadService;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.write.WritePipeline;
+
+/** Sends each admitted call to the part of this node, or to the other node, that serves it. */
+public final class Router {
+    private final NodeContext context;
+    private final LeaderChoice leaderChoice;
+    private final Forwarder forwarder;
+    private final ReadService reads;
+    private final WritePipeline writes;
+    private final Repairer repairer;
+    private final LoadSampler loadSampler = new LoadSampler();
+
+    public Router(
+            NodeContext context,
+            LeaderChoice leaderChoice,
+            Forwarder forwarder,
+            ReadService reads,
+            WritePipeline writes,
+            Repairer repairer) {
+        this.context = context;
+        this.leaderChoice = leaderChoice;
+        this.forwarder = forwarder;
+        this.reads = reads;
+        this.writes = writes;
+        this.repairer = repairer;
+    }
+
+    public LoadSampler getLoadSampler() {
+        return loadSampler;
+    }
+
+    public void routeCall(PendingCall call) {
+        if (context.topology().findVotersIfVoting(call.getShard()) == null) {
+            forwarder.forwardToShard(call);
+        } else {
+            loadSampler.countRequest(call.getRequest().getGroupId());
+            context.replicas().withReplica(call.getRequest().getGroupId(), replica -> serveCall(replica, call));
+        }
+    }
+
+    private void serveCall(Replica replica, PendingCall call) {
+        VoterSet voters = context.findVoters(replica);
+        if (call.isDone()) {
+            return;
+        }
+        if (voters == null) {
+            call.retry();
+        } else if (call.getRequest().hasRead()) {
+            reads.serveRead(replica, voters, call);
+        } else if (call.getRequest().hasWatch()) {
+            call.fail(ErrorCode.UNAVAILABLE, "Watch is not wired yet");
+        } else {
+            routeWrite(replica, voters, call);
+        }
+    }
+
+    private void routeWrite(Replica replica, VoterSet voters, PendingCall call) {
+        if (!voters.hasLiveMajority()) {
+            CallTable.failWithoutMajority(call, voters);
+            return;
+        }
+        int site =
+                leaderChoice.chooseLeaderSite(replica, voters, call.getOrigin().declinedSites());
+        if (site == context.getSite() || leaderChoice.canTakeBack(replica, voters)) {
+            writes.submitWrite(replica, call);
+        } else if (site == LeaderChoice.NO_SITE) {
+            call.fail(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
+        } else {
+            if (replica.getMark() != null && replica.hasRows() && !context.isDiskFull()) {
+                repairer.repairReplica(replica);
+            }
+            forwarder.forwardToSite(call, voters, site);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.kopra.core.runtime;
+
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Totals of protocol events since the process started. */
+public final class EventCounts {
+    /** Each is reported under its name in lower case. */
+    public enum Event {
+        REQUESTS,
+        OVERLOAD_REFUSALS,
+        FORWARDED_REQUESTS,
+        COMMITS,
+        ELECTIONS,
+        ADOPTED_ENTRIES,
+        LEASE_WAITS,
+        TURNS,
+        LOCAL_READS,
+        FOLLOWER_LOCAL_READS,
+        QUORUM_READS,
+        LISTED_CHANGES,
+        FETCHES,
+        LEARNED_ENTRIES,
+        SKIPS,
+        INSTALLED_SNAPSHOTS,
+        LOADED_REPLICAS,
+        WRITTEN_HEADERS,
+        WAL_BATCHES,
+        SENT_FRAMES,
+        RELAYED_FRAMES
+    }
+
+    private final long[] counts = new long[Event.values().length];
+
+    public void countEvent(Event event) {
+        countEvents(event, 1);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // An EnumMap would box a Long on the hot path.
+    public void countEvents(Event event, long count) {
+        counts[event.ordinal()] += count;
+    }
+
+    public Map<String, Long> getCountsByName() {
+        Map<String, Long> countsByName = new LinkedHashMap<>();
+        for (int index = 0; index < counts.length; index++) {
+            countsByName.put(Event.values()[index].name().toLowerCase(Locale.ROOT), counts[index]);
+        }
+        return countsByName;
+    }
+}

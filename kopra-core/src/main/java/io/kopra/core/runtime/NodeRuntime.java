@@ -1,0 +1,38 @@
+package io.kopra.core.runtime;
+
+import io.kopra.core.NodeSettings;
+import io.kopra.core.environment.Environment;
+import io.kopra.core.environment.StoreSnapshot;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The settings and resources of a node, which exist before it knows its cluster. */
+public record NodeRuntime(
+        NodeSettings settings, Environment environment, Intervals intervals, Timers timers, EventCounts events) {
+    public NodeRuntime(NodeSettings settings, Environment environment) {
+        this(
+                settings,
+                environment,
+                Intervals.fromTiming(settings.timing()),
+                new Timers(environment.clock()),
+                new EventCounts());
+    }
+
+    public long getNowNanos() {
+        return environment.clock().getMonotonicNanos();
+    }
+
+    /** Runs {@code query} on a worker, against a view of the store that is taken now. */
+    public <T> void queryStore(Function<StoreSnapshot, T> query, Consumer<T> onResult) {
+        StoreSnapshot snapshot = environment.storage().acquireSnapshot();
+        environment
+                .workers()
+                .submitJob(
+                        () -> {
+                            try (snapshot) {
+                                return query.apply(snapshot);
+                            }
+                        },
+                        onResult);
+    }
+}

@@ -1,0 +1,24 @@
+package io.kopra.core.runtime;
+
+/** Sets of sites, as bit masks by site index. */
+public final class SiteSets {
+    public static final int ALL = -1;
+
+    private SiteSets() {}
+
+    public static int of(int site) {
+        return 1 << site;
+    }
+
+    public static boolean contains(int sites, int site) {
+        return (sites & of(site)) != 0;
+    }
+
+    public static int remove(int sites, int site) {
+        return sites & ~of(site);
+    }
+
+    public static int countSites(int sites) {
+        return Integer.bitCount(sites);
+    }
+}

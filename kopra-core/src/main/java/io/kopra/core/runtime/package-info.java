@@ -1,0 +1,2 @@
+/** Small facilities that every part of the protocol uses. */
+package io.kopra.core.runtime;

@@ -1,0 +1,124 @@
+package io.kopra.core.write;
+
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.replica.RowOverlay;
+import io.kopra.core.replica.RowView;
+import io.kopra.core.routing.PendingCall;
+import io.kopra.core.transaction.Evaluation;
+import io.kopra.core.transaction.EvaluationContext;
+import io.kopra.core.transaction.Evaluator;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a run of one group's writes on a worker, each against the effects of those before it. The event loop may
+ * abandon the job while a procedure runs, and keep the results before that one.
+ */
+final class EvaluationJob {
+    /** {@code entry} is null if the write appends nothing. */
+    record Result(Response response, @Nullable Entry entry) {}
+
+    /** A write to evaluate. If {@code refusal} is set, the leader has already decided against it. */
+    record Input(PendingCall call, @Nullable RequestError refusal) {}
+
+    private final Evaluator evaluator;
+    private final List<Input> inputs;
+    private final RowView rows;
+    private final RowOverlay overlay;
+    private final EvaluationContext start;
+    private final long maxBytes;
+    private final Result[] results;
+
+    /** Publishes {@link #results}. -1 until the job starts. */
+    private volatile int resultCount = -1;
+
+    private volatile boolean isAbandoned;
+
+    // Used by the event loop only.
+    boolean isFinished;
+    private int observedCount = -1;
+    private long observedNanos;
+
+    /** {@code start.rows()} is {@code rows}, which lies under {@code overlay}. The job stops at {@code maxBytes} of entries. */
+    EvaluationJob(
+            Evaluator evaluator,
+            List<Input> inputs,
+            RowView rows,
+            RowOverlay overlay,
+            EvaluationContext start,
+            long maxBytes) {
+        this.evaluator = evaluator;
+        this.inputs = inputs;
+        this.rows = rows;
+        this.overlay = overlay;
+        this.start = start;
+        this.maxBytes = maxBytes;
+        results = new Result[inputs.size()];
+    }
+
+    EvaluationJob evaluateCalls() {
+        try (rows) {
+            EvaluationContext context = start;
+            long byteCount = 0;
+            resultCount = 0;
+            for (int index = 0; index < results.length && byteCount < maxBytes && !isAbandoned; index++) {
+                Result result = evaluateCall(inputs.get(index), context);
+                Entry entry = result.entry();
+                if (entry != null) {
+                    overlay.addEffects(entry.getEffects());
+                    byteCount += entry.getSerializedSize();
+                    context = new EvaluationContext(context.position() + 1, entry.getState(), rows, start.wallMillis());
+                }
+                results[index] = result;
+                resultCount = index + 1;
+            }
+        }
+        return this;
+    }
+
+    private Result evaluateCall(Input input, EvaluationContext context) {
+        Call call = input.call().getCall();
+        Evaluation evaluation = input.refusal() == null
+                ? evaluator.evaluateCall(call, context)
+                : evaluator.refuseCall(call, context, input.refusal());
+        return switch (evaluation) {
+            case Evaluation.Append(Response response, Effects effects, GroupState state) ->
+                new Result(
+                        response,
+                        Entry.newBuilder()
+                                .setState(state)
+                                .setEffects(effects.toByteString())
+                                .build());
+            case Evaluation.Answer(Response response) -> new Result(response, null);
+        };
+    }
+
+    List<Input> getInputs() {
+        return inputs;
+    }
+
+    /** Returns the results so far, which are those of a prefix of the inputs. */
+    List<Result> getResults() {
+        return Arrays.asList(results).subList(0, Math.max(0, resultCount));
+    }
+
+    /** Returns the index of the input that has been running for over {@code timeoutNanos}, or -1. Called periodically. */
+    int findOverdueInput(long nowNanos, long timeoutNanos) {
+        int count = resultCount;
+        if (count != observedCount) {
+            observedCount = count;
+            observedNanos = nowNanos;
+        }
+        return count < results.length && nowNanos - observedNanos > timeoutNanos ? count : -1;
+    }
+
+    void abandonJob() {
+        isAbandoned = true;
+    }
+}

@@ -1,0 +1,196 @@
+package io.kopra.core.write;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.NodeContext;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.replica.Activity;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.SiteSets;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Decides the placement of a group's next entry. Any placement is safe; the choice affects only speed and space. */
+public final class PlacementPolicy {
+    /** A full site becomes a reader after this many reads within the window, and stops after a window with none. */
+    private static final int READER_THRESHOLD = 32;
+
+    private static final int READ_WINDOW_LEASES = 5;
+
+    private final NodeContext context;
+
+    public PlacementPolicy(NodeContext context) {
+        this.context = context;
+    }
+
+    /** Counts a read from another site. Returns true when the site has read so often that it should be a reader. */
+    public boolean countForwardedRead(Replica replica, int site) {
+        Placement placement = replica.getLatestPlacement();
+        if (!SiteSets.contains(placement.getFullSites() & ~placement.getReaderSites(), site)) {
+            return false;
+        }
+        Activity activity = replica.getActivity();
+        if (activity.forwardedReadCounts == null || isBeforeWindow(activity.readWindowStartNanos)) {
+            activity.forwardedReadCounts = new int[context.topology().getSiteCount()];
+            activity.readWindowStartNanos = context.getNowNanos();
+        }
+        return ++activity.forwardedReadCounts[site] == READER_THRESHOLD;
+    }
+
+    /** Notes that the reader at {@code site} has served a read. */
+    public void noteLocalRead(Replica replica, int site) {
+        getLastLocalReadNanos(replica)[site] = context.getNowNanos();
+    }
+
+    /** Returns the placement for the next entry of a group that this node leads. */
+    Placement choosePlacement(Replica replica, VoterSet voters) {
+        Placement current = replica.getLatestPlacement();
+        if (!Placements.isAssigned(current)) {
+            return createPlacement(replica, voters, context.getSite(), chooseFullSites(voters, context.getSite()));
+        }
+        int promotedSites = choosePromotedSites(replica, voters, current);
+        int readerSites = chooseReaderSites(replica, voters, current);
+        if (promotedSites == current.getPromotedSites() && readerSites == current.getReaderSites()) {
+            return current;
+        }
+        Placement.Builder placement =
+                current.toBuilder().setReaderSites(readerSites & (current.getFullSites() | promotedSites));
+        if (promotedSites != current.getPromotedSites()) {
+            placement.setPromotedSites(promotedSites).setReplicaChangePosition(replica.getLastPosition() + 1);
+        }
+        return placement.build();
+    }
+
+    /**
+     * Returns the placement that {@code request} asks for.
+     *
+     * @throws KopraException if it names an unknown or witness-only site, or too few
+     */
+    Placement resolvePlacement(Replica replica, VoterSet voters, SetPlacement request) {
+        int homeSite = findStorageSite(request.getHomeSite());
+        int fullSites = request.getFullSitesCount() == 0 ? chooseFullSites(voters, homeSite) : 0;
+        for (String name : request.getFullSitesList()) {
+            fullSites |= SiteSets.of(findStorageSite(name));
+        }
+        if (!SiteSets.contains(fullSites, homeSite) || SiteSets.countSites(fullSites) < voters.getMajority()) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "full_sites %s must include home_site %s and at least %d sites"
+                            .formatted(request.getFullSitesList(), request.getHomeSite(), voters.getMajority()));
+        }
+        return createPlacement(replica, voters, homeSite, fullSites);
+    }
+
+    private int findStorageSite(String name) {
+        for (int site = 0; site < context.topology().getSiteCount(); site++) {
+            if (context.topology().getSiteName(site).equals(name)) {
+                if (!SiteSets.contains(context.topology().getStorageSites(), site)) {
+                    throw new KopraException(ErrorCode.INVALID_REQUEST, "Site %s is witness-only".formatted(name));
+                }
+                return site;
+            }
+        }
+        throw new KopraException(ErrorCode.INVALID_REQUEST, "The cluster has no site named \"%s\"".formatted(name));
+    }
+
+    private Placement createPlacement(Replica replica, VoterSet voters, int homeSite, int fullSites) {
+        Placement.Builder placement = Placement.newBuilder()
+                .setHomeSite(homeSite)
+                .setFullSites(fullSites)
+                .setReplicaChangePosition(replica.getLastPosition() + 1);
+        return placement
+                .setReaderSites(chooseReaderSites(replica, voters, placement.build()))
+                .build();
+    }
+
+    /** Returns the home and its nearest sites, preferring live ones, so that a new group's entries become stable. */
+    private int chooseFullSites(VoterSet voters, int homeSite) {
+        int storageSites = context.topology().getStorageSites();
+        int fullSites = SiteSets.of(homeSite);
+        while (SiteSets.countSites(fullSites) < voters.getMajority()) {
+            int candidates = storageSites & ~fullSites;
+            int liveCandidates = candidates & voters.getLiveSites();
+            fullSites |=
+                    SiteSets.of(voters.findNearestSite(homeSite, liveCandidates == 0 ? candidates : liveCandidates));
+        }
+        return fullSites;
+    }
+
+    /** Promotes witnesses while too few full sites are up, and demotes them when all are back and caught up. */
+    private int choosePromotedSites(Replica replica, VoterSet voters, Placement placement) {
+        int liveSites = voters.getLiveSites();
+        int promotedSites = placement.getPromotedSites();
+        if ((placement.getFullSites() & ~liveSites) == 0) {
+            return promotedSites != 0 && hasCaughtUp(replica, placement.getFullSites()) ? 0 : promotedSites;
+        }
+        long cutoffNanos = context.getNowNanos()
+                - context.runtime().settings().timing().promotionDelay().toNanos();
+        int recentSites = voters.selectSites(peer -> peer.getLastUnsuspectedNanos() > cutoffNanos);
+        int rowSites = Placements.getRowSites(placement);
+        int candidates = liveSites & context.topology().getStorageSites() & ~rowSites;
+        if (SiteSets.countSites(rowSites & recentSites) < voters.getMajority() && candidates != 0) {
+            promotedSites |= SiteSets.of(voters.findNearestSite(context.getSite(), candidates));
+        }
+        return promotedSites;
+    }
+
+    private static boolean hasCaughtUp(Replica replica, int sites) {
+        long[] appliedPositions = replica.getActivity().appliedPositions;
+        return appliedPositions != null
+                && IntStream.range(0, appliedPositions.length)
+                        .allMatch(site -> !SiteSets.contains(sites, site)
+                                || appliedPositions[site] >= Math.max(1, replica.getStablePosition()));
+    }
+
+    private int chooseReaderSites(Replica replica, VoterSet voters, Placement placement) {
+        if (context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {
+            return 0;
+        }
+        int readerSites = SiteSets.of(context.getSite());
+        Activity activity = replica.getActivity();
+        int[] readCounts = activity.forwardedReadCounts;
+        if (readCounts != null || (placement.getReaderSites() & ~readerSites) != 0) {
+            int liveSites = SiteSets.remove(voters.getLiveSites(), context.getSite());
+            for (int site = 0; site < voters.getSiteCount(); site++) {
+                if (SiteSets.contains(liveSites, site) && isFrequentReader(replica, placement, site)) {
+                    readerSites |= SiteSets.of(site);
+                }
+            }
+        }
+        return readerSites & Placements.getRowSites(placement);
+    }
+
+    private boolean isFrequentReader(Replica replica, Placement placement, int site) {
+        if (SiteSets.contains(placement.getReaderSites(), site)) {
+            return !isBeforeWindow(getLastLocalReadNanos(replica)[site]);
+        }
+        Activity activity = replica.getActivity();
+        int[] readCounts = activity.forwardedReadCounts;
+        if (readCounts == null
+                || readCounts[site] < READER_THRESHOLD
+                || isBeforeWindow(activity.readWindowStartNanos)) {
+            return false;
+        }
+        noteLocalRead(replica, site);
+        return true;
+    }
+
+    /** A leader that knows nothing of a reader yet gives it one window to report a read. */
+    private long[] getLastLocalReadNanos(Replica replica) {
+        Activity activity = replica.getActivity();
+        if (activity.lastLocalReadNanos == null) {
+            activity.lastLocalReadNanos = new long[context.topology().getSiteCount()];
+            Arrays.fill(activity.lastLocalReadNanos, context.getNowNanos());
+        }
+        return activity.lastLocalReadNanos;
+    }
+
+    private boolean isBeforeWindow(long timeNanos) {
+        return context.getNowNanos() - timeNanos
+                > READ_WINDOW_LEASES * context.getIntervals().leaseNanos();
+    }
+}

@@ -1,0 +1,135 @@
+package io.kopra.core.write;
+
+import io.kopra.api.proto.Response;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.routing.PendingCall;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.Intervals;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Fair contention on one group. A stale optimistic transaction waits here for its refusal. The refusal is sent when the
+ * tail has committed, and the group is then reserved for the rerun, which therefore commits. Sites take turns in order,
+ * so the leader's own site cannot starve the others.
+ */
+final class TurnQueue {
+    /** Further stale transactions are refused at once, and back off in their clients. */
+    private static final int MAX_WAITERS_PER_SITE = 2;
+
+    /** A turn allows for a refusal, a few sequential reads and a commit. */
+    private static final int TURN_ROUND_TRIPS = 5;
+
+    record Waiter(PendingCall call, Response refusal) {}
+
+    private final NodeContext context;
+    private final List<Waiter> waiters = new ArrayList<>();
+    private int lastSite;
+    /** Nonzero during a turn. */
+    private long turnId;
+
+    private long turnEndNanos;
+    private long pauseStartNanos;
+    private long nextTurnNanos;
+    private boolean hasOtherWrites;
+
+    TurnQueue(NodeContext context) {
+        this.context = context;
+    }
+
+    /** Returns false if too many transactions of the call's site wait already. */
+    boolean tryAddWaiter(PendingCall call, Response refusal) {
+        waiters.removeIf(waiter -> waiter.call().isDone());
+        int site = call.getOrigin().site();
+        return waiters.stream()
+                                .filter(waiter -> waiter.call().getOrigin().site() == site)
+                                .count()
+                        < MAX_WAITERS_PER_SITE
+                && waiters.add(new Waiter(call, refusal));
+    }
+
+    List<Waiter> getWaiters() {
+        return waiters;
+    }
+
+    boolean isIdle() {
+        return waiters.isEmpty() && turnId == 0;
+    }
+
+    /** Notes a write with no base position. Such writes get at least half of the time. */
+    void noteOtherWrite() {
+        hasOtherWrites = true;
+    }
+
+    /** Ends the turn if {@code call} is its rerun, and returns whether it is. */
+    boolean tryFinishTurn(PendingCall call) {
+        boolean isRerun = turnId != 0 && call.getRequest().getCommit().getTurnId() == turnId;
+        if (isRerun) {
+            finishTurn();
+        }
+        return isRerun;
+    }
+
+    private void finishTurn() {
+        long nowNanos = context.getNowNanos();
+        // At least one run of writes goes between two turns, even if this time has passed by then.
+        nextTurnNanos = nowNanos + (hasOtherWrites ? nowNanos - pauseStartNanos : 0);
+        turnId = 0;
+        pauseStartNanos = 0;
+    }
+
+    /**
+     * Starts the next turn if it is due and the tail has committed. Returns whether proposals must pause, for a turn or
+     * for the tail before one.
+     */
+    boolean advanceTurns(Replica replica, VoterSet voters, boolean hasWaitingWrites) {
+        long nowNanos = context.getNowNanos();
+        if (turnId != 0 && nowNanos >= turnEndNanos) {
+            finishTurn();
+        }
+        if (turnId != 0) {
+            return true;
+        }
+        waiters.removeIf(waiter -> waiter.call().isDone());
+        if (waiters.isEmpty()) {
+            pauseStartNanos = 0;
+            return false;
+        }
+        if (pauseStartNanos == 0) {
+            if (nextTurnNanos != 0 && (hasWaitingWrites || nowNanos < nextTurnNanos)) {
+                nextTurnNanos = nowNanos < nextTurnNanos ? nextTurnNanos : 0;
+                return false;
+            }
+            pauseStartNanos = nowNanos;
+            hasOtherWrites = false;
+        }
+        if (!replica.hasTail()) {
+            startTurn(replica, voters);
+        }
+        return true;
+    }
+
+    private void startTurn(Replica replica, VoterSet voters) {
+        int siteCount = voters.getSiteCount();
+        Waiter next = Collections.min(
+                waiters,
+                Comparator.comparingInt(
+                        waiter -> Math.floorMod(waiter.call().getOrigin().site() - lastSite - 1, siteCount)));
+        waiters.remove(next);
+        lastSite = next.call().getOrigin().site();
+        turnId = context.runtime().environment().random().nextLong(1, Long.MAX_VALUE);
+        long roundTripNanos = voters.getRoundTripMicros(context.getSite(), lastSite) * 1000L;
+        Intervals intervals = context.getIntervals();
+        turnEndNanos = context.getNowNanos()
+                + Math.min(
+                        TURN_ROUND_TRIPS * roundTripNanos + intervals.getTickNanos() / 2, intervals.getSettleNanos());
+        context.countEvent(EventCounts.Event.TURNS);
+        Response.Builder refusal = next.refusal().toBuilder().setPosition(replica.getCommitPosition());
+        refusal.getErrorBuilder().setTurnId(turnId);
+        next.call().respond(refusal.build());
+    }
+}

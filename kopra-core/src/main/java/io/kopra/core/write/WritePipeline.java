@@ -1,0 +1,322 @@
+package io.kopra.core.write;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.paxos.Elections;
+import io.kopra.core.paxos.Replicator;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.read.CurrentReads;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.RowOverlay;
+import io.kopra.core.replica.RowView;
+import io.kopra.core.routing.PendingCall;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.transaction.EvaluationContext;
+import io.kopra.core.transaction.Evaluator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each write from its arrival at the leader to its response. One job at a time evaluates a group's waiting writes
+ * against the end of its log, so a busy group commits many entries per round trip.
+ */
+public final class WritePipeline {
+    private static final int MAX_WAITING_CALLS = 4096;
+    private static final int MAX_CALLS_PER_JOB = 512;
+
+    /** No entry is added to a tail of this size. That bounds the size of a Promise and of a resent Accept. */
+    private static final int MAX_TAIL_BYTES = 8 << 20;
+
+    private final NodeContext context;
+    private final Elections elections;
+    private final Replicator replicator;
+    private final CurrentReads currentReads;
+    private final PlacementPolicy policy;
+    private final Evaluator evaluator;
+    private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
+
+    public WritePipeline(
+            NodeContext context,
+            Elections elections,
+            Replicator replicator,
+            CurrentReads currentReads,
+            PlacementPolicy policy,
+            Evaluator evaluator) {
+        this.context = context;
+        this.elections = elections;
+        this.replicator = replicator;
+        this.currentReads = currentReads;
+        this.policy = policy;
+        this.evaluator = evaluator;
+    }
+
+    /** Queues a write for a group that this node should lead, and starts an election if it does not. */
+    public void submitWrite(Replica replica, PendingCall call) {
+        WriteQueue queue = queues.findState(replica);
+        if (queue == null) {
+            queue = new WriteQueue();
+            queues.putState(replica, queue);
+        }
+        if (queue.turns != null && queue.turns.tryFinishTurn(call)) {
+            queue.waitingCalls.addFirst(call);
+        } else if (queue.waitingCalls.size() >= MAX_WAITING_CALLS
+                || context.batches().isBacklogged()) {
+            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+            call.fail(
+                    ErrorCode.OVERLOADED,
+                    queue.waitingCalls.size() >= MAX_WAITING_CALLS
+                            ? "%d writes already wait for the group".formatted(MAX_WAITING_CALLS)
+                            : "The leader's disk cannot keep up");
+        } else {
+            queue.waitingCalls.add(call);
+        }
+        elections.startElection(replica, true);
+        advanceWrites(replica);
+    }
+
+    public int countWaitingWrites(Replica replica) {
+        WriteQueue queue = queues.findState(replica);
+        return queue == null ? 0 : queue.waitingCalls.size() + queue.replies.size();
+    }
+
+    /** Moves the group's writes through every stage that the replica's state now allows. */
+    public void advanceWrites(Replica replica) {
+        WriteQueue queue = queues.findState(replica);
+        if (queue == null || (queue.ballot == null && elections.isRunning(replica))) {
+            return;
+        }
+        if (queue.ballot == null) {
+            queue.ballot = replica.getPromisedBallot();
+        }
+        if (!isLeadingIn(replica, queue.ballot)) {
+            queues.removeState(replica);
+            queue.abandonWrites();
+            return;
+        }
+        VoterSet voters = context.getVoters(replica);
+        if (queue.job != null && queue.job.isFinished) {
+            proposeResults(replica, queue, queue.job, queue.job.getResults());
+        }
+        sendReplies(replica, voters, queue);
+        if (queue.job == null
+                && (queue.turns == null || !queue.turns.advanceTurns(replica, voters, !queue.waitingCalls.isEmpty()))) {
+            startJob(replica, voters, queue);
+        }
+        if (queue.isIdle()) {
+            queues.removeState(replica);
+        }
+    }
+
+    private boolean isLeadingIn(Replica replica, Ballot ballot) {
+        return context.isLeading(replica) && Ballots.isSame(ballot, replica.getPromisedBallot());
+    }
+
+    private void startJob(Replica replica, VoterSet voters, WriteQueue queue) {
+        // While a majority is in doubt, writes wait. They can then be refused, instead of being left undecided.
+        if (queue.waitingCalls.isEmpty()
+                || !voters.hasResponsiveMajority()
+                || context.batches().isBacklogged()) {
+            return;
+        }
+        long maxBytes = MAX_TAIL_BYTES - replicator.getTailBytes(replica);
+        if (maxBytes <= 0) {
+            return;
+        }
+        List<EvaluationJob.Input> inputs = new ArrayList<>(Math.min(queue.waitingCalls.size(), MAX_CALLS_PER_JOB));
+        Placement placement = takeInputs(replica, voters, queue, inputs);
+        if (inputs.isEmpty()) {
+            return;
+        }
+        RowOverlay overlay = prepareOverlay(replica, queue);
+        RowView rows = new RowView(
+                context.runtime().environment().storage().acquireSnapshot(), replica.createGroupKey(), overlay);
+        long wallMillis = context.runtime().environment().clock().getWallMillis();
+        EvaluationContext start =
+                new EvaluationContext(replica.getLastPosition(), createState(replica, placement), rows, wallMillis);
+        EvaluationJob job = new EvaluationJob(evaluator, inputs, rows, overlay, start, maxBytes);
+        queue.job = job;
+        context.runtime().environment().workers().submitJob(job::evaluateCalls, _ -> {
+            job.isFinished = true;
+            if (replica.isPinned()) {
+                context.replicas().markChanged(replica);
+            }
+        });
+    }
+
+    /** Moves the next run of waiting calls to {@code inputs}, and returns the placement that their entries get. */
+    private Placement takeInputs(Replica replica, VoterSet voters, WriteQueue queue, List<EvaluationJob.Input> inputs) {
+        boolean hasSpace = !context.isDiskFull() && voters.hasWritableMajority(false);
+        while (!queue.waitingCalls.isEmpty() && inputs.size() < MAX_CALLS_PER_JOB) {
+            PendingCall call = queue.waitingCalls.element();
+            CommitRequest commit = call.getRequest().getCommit();
+            boolean setsPlacement = commit.hasSetPlacement() || call.getCall().hasPlacementRefresh();
+            if (setsPlacement && !inputs.isEmpty()) {
+                break;
+            }
+            queue.waitingCalls.remove();
+            if (call.isDone()) {
+                continue;
+            }
+            if (call.getCall().hasPlacementRefresh()) {
+                proposePlacement(replica, voters, queue, call);
+            } else if (setsPlacement) {
+                return takePlacementInput(replica, voters, call, inputs);
+            } else if (hasSpace || Evaluator.isDeleteOnly(call.getCall())) {
+                addInput(inputs, call, null);
+                if (queue.turns != null && !commit.hasBasePosition()) {
+                    queue.turns.noteOtherWrite();
+                }
+            } else {
+                call.fail(
+                        ErrorCode.DISK_FULL,
+                        "Too few of the group's voters have free disk space; only deletes are accepted");
+            }
+        }
+        return policy.choosePlacement(replica, voters);
+    }
+
+    private Placement takePlacementInput(
+            Replica replica, VoterSet voters, PendingCall call, List<EvaluationJob.Input> inputs) {
+        CommitRequest commit = call.getRequest().getCommit();
+        try {
+            Placement placement = policy.resolvePlacement(replica, voters, commit.getSetPlacement());
+            addInput(inputs, call, null);
+            // A stale request may append a record of its refusal, which must not change the placement.
+            if (!commit.hasBasePosition() || commit.getBasePosition() == replica.getLastPosition()) {
+                return placement;
+            }
+        } catch (KopraException e) {
+            addInput(inputs, call, e.getError());
+        }
+        return policy.choosePlacement(replica, voters);
+    }
+
+    private static void addInput(List<EvaluationJob.Input> inputs, PendingCall call, @Nullable RequestError refusal) {
+        call.setMayTakeEffect(true);
+        inputs.add(new EvaluationJob.Input(call, refusal));
+    }
+
+    private void proposePlacement(Replica replica, VoterSet voters, WriteQueue queue, PendingCall call) {
+        Placement placement = policy.choosePlacement(replica, voters);
+        boolean isChanged = !placement.equals(replica.getLatestPlacement());
+        if (isChanged) {
+            replicator.proposeEntries(
+                    replica,
+                    List.of(Entry.newBuilder()
+                            .setState(createState(replica, placement))
+                            .build()));
+        }
+        queue.replies.add(new WriteQueue.Reply(call, Response.getDefaultInstance(), replica.getLastPosition(), true));
+        context.replicas().markChanged(replica);
+    }
+
+    private static GroupState createState(Replica replica, Placement placement) {
+        GroupState state = replica.getStateAt(replica.getLastPosition());
+        return state.getPlacement().equals(placement)
+                ? state
+                : state.toBuilder().setPlacement(placement).build();
+    }
+
+    /** Returns an overlay that reaches the end of the log. It is rebuilt when most of it has reached the store. */
+    private static RowOverlay prepareOverlay(Replica replica, WriteQueue queue) {
+        long neededCount = replica.countUnwrittenEffects() + replica.getLastPosition() - replica.getCommitPosition();
+        if (queue.overlay == null || queue.overlay.getEffectsCount() > 3 * neededCount) {
+            List<ByteString> effects = replica.copyUnwrittenEffects();
+            for (long position = replica.getCommitPosition() + 1; position <= replica.getLastPosition(); position++) {
+                effects.add(replica.getEntry(position).getEffects());
+            }
+            queue.overlay = new RowOverlay(effects);
+        }
+        return queue.overlay;
+    }
+
+    private void proposeResults(
+            Replica replica, WriteQueue queue, EvaluationJob job, List<EvaluationJob.Result> results) {
+        queue.job = null;
+        List<Entry> entries = new ArrayList<>(results.size());
+        for (int index = 0; index < results.size(); index++) {
+            PendingCall call = job.getInputs().get(index).call();
+            Response response = results.get(index).response();
+            Entry entry = results.get(index).entry();
+            if (entry != null) {
+                entries.add(entry);
+            }
+            long position = replica.getLastPosition() + entries.size();
+            call.setMayTakeEffect(entry != null);
+            if (entry != null || !tryAwaitTurn(queue, call, response, position)) {
+                queue.replies.add(new WriteQueue.Reply(call, response, position, entry != null));
+            }
+        }
+        queue.requeueInputs(
+                job.getInputs().subList(results.size(), job.getInputs().size()));
+        if (!entries.isEmpty()) {
+            replicator.proposeEntries(replica, entries);
+        }
+    }
+
+    private boolean tryAwaitTurn(WriteQueue queue, PendingCall call, Response response, long position) {
+        CommitRequest commit = call.getRequest().getCommit();
+        if (!commit.getRequestsTurn()
+                || response.getError().getCode() != ErrorCode.STALE_POSITION
+                || Long.compareUnsigned(commit.getBasePosition(), position) >= 0) {
+            return false;
+        }
+        if (queue.turns == null) {
+            queue.turns = new TurnQueue(context);
+        }
+        return queue.turns.tryAddWaiter(call, response);
+    }
+
+    private void sendReplies(Replica replica, VoterSet voters, WriteQueue queue) {
+        while (!queue.replies.isEmpty() && queue.replies.element().position() <= replica.getCommitPosition()) {
+            WriteQueue.Reply reply = queue.replies.remove();
+            if (reply.hasEntry()) {
+                reply.call().respond(reply.response());
+                continue;
+            }
+            // No entry proves that this node still led when it evaluated the write, so the answer is a current read.
+            Ballot ballot = replica.getPromisedBallot();
+            currentReads.awaitCurrent(replica, voters, reply.call(), () -> {
+                if (isLeadingIn(replica, ballot)) {
+                    reply.call().respond(reply.response());
+                } else {
+                    reply.call().retry();
+                }
+            });
+        }
+    }
+
+    /** Abandons overdue procedures, and resumes the groups that wait for time or for the disk. Called once per tick. */
+    public void retryWrites() {
+        long timeoutNanos =
+                context.runtime().settings().timing().procedureTimeout().toNanos();
+        queues.visitStates((replica, queue) -> {
+            EvaluationJob job = queue.job;
+            int overdueIndex =
+                    job == null || job.isFinished ? -1 : job.findOverdueInput(context.getNowNanos(), timeoutNanos);
+            if (job != null && overdueIndex >= 0 && queue.ballot != null && isLeadingIn(replica, queue.ballot)) {
+                job.abandonJob();
+                queue.overlay = null;
+                proposeResults(replica, queue, job, job.getResults().subList(0, overdueIndex));
+                queue.waitingCalls
+                        .remove()
+                        .fail(
+                                ErrorCode.PROCEDURE_TIMEOUT,
+                                "The write ran for over %d ms".formatted(timeoutNanos / 1_000_000));
+            }
+            context.replicas().markChanged(replica);
+        });
+    }
+}

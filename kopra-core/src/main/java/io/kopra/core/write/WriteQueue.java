@@ -1,0 +1,69 @@
+package io.kopra.core.write;
+
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.replica.RowOverlay;
+import io.kopra.core.routing.PendingCall;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The writes of one group at its leader, in each stage from arrival to response. */
+final class WriteQueue {
+    /** A response that waits for {@code position} to commit. {@code hasEntry} says that the entry there is its own. */
+    record Reply(PendingCall call, Response response, long position, boolean hasEntry) {}
+
+    final ArrayDeque<PendingCall> waitingCalls = new ArrayDeque<>(2);
+    final ArrayDeque<Reply> replies = new ArrayDeque<>(2);
+
+    /** The ballot in which the job, overlay, replies and turns were made; null until this node leads. */
+    @Nullable
+    Ballot ballot;
+
+    @Nullable
+    EvaluationJob job;
+    /** Ends at the end of the log, and is kept between jobs so that a long tail is decoded once. */
+    @Nullable
+    RowOverlay overlay;
+
+    @Nullable
+    TurnQueue turns;
+
+    boolean isIdle() {
+        return waitingCalls.isEmpty() && replies.isEmpty() && job == null && (turns == null || turns.isIdle());
+    }
+
+    /** Puts {@code inputs} back at the front of the queue, in order. */
+    void requeueInputs(List<EvaluationJob.Input> inputs) {
+        for (EvaluationJob.Input input : inputs.reversed()) {
+            input.call().setMayTakeEffect(false);
+            waitingCalls.addFirst(input.call());
+        }
+    }
+
+    /** Ends every stage, after leadership is lost. Writes that are in the log have an unknown outcome; others move on. */
+    void abandonWrites() {
+        List<PendingCall> unproposed = new ArrayList<>();
+        for (Reply reply : replies) {
+            if (reply.hasEntry()) {
+                reply.call()
+                        .fail(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "The leader changed before position %d committed".formatted(reply.position()));
+            } else {
+                unproposed.add(reply.call());
+            }
+        }
+        if (turns != null) {
+            turns.getWaiters().forEach(waiter -> unproposed.add(waiter.call()));
+        }
+        if (job != null) {
+            job.abandonJob();
+            requeueInputs(job.getInputs());
+        }
+        unproposed.addAll(waitingCalls);
+        unproposed.forEach(PendingCall::retry);
+    }
+}

@@ -1,0 +1,88 @@
+// Adds to a counter in a conditional write, and receives the change from a watch.
+// In this directory: npm install && npm run build && node target/build/example.js CLIENT_YAML
+
+import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { dirname, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { credentials, loadPackageDefinition } from "@grpc/grpc-js";
+import { loadSync } from "@grpc/proto-loader";
+import { parse } from "yaml";
+import type { ProtoGrpcType } from "./target/types/kopra.js";
+import type { ConditionalWrite } from "./target/types/kopra/v1/ConditionalWrite.js";
+import type { KopraClient } from "./target/types/kopra/v1/Kopra.js";
+import type { Request } from "./target/types/kopra/v1/Request.js";
+import type { Response__Output as Response } from "./target/types/kopra/v1/Response.js";
+
+const PROTO_DIRECTORY = "../../kopra-api/src/main/proto";
+const GROUP_ID = "example/node";
+const MAX_ATTEMPTS = 20;
+const RETRY_DELAY_MILLIS = 200;
+// Above the node's default timeout of 10 s, so that the node answers first.
+const CALL_TIMEOUT_MILLIS = 12_000;
+// These codes decide every copy of a commit. Any other failure leaves an earlier copy undecided.
+const FINAL_CODES = ["STALE_POSITION", "CONDITION_FAILED", "PROCEDURE_FAILED", "LIMIT_EXCEEDED", "INVALID_REQUEST"];
+
+function openClient(configFile: string): KopraClient {
+  const config = parse(readFileSync(configFile, "utf8"));
+  const readPem = (name: string) => readFileSync(resolve(dirname(configFile), config.tls[name]));
+  const options = { includeDirs: [PROTO_DIRECTORY], longs: Number, enums: String, defaults: true };
+  const api = loadPackageDefinition(loadSync("kopra/v1/kopra.proto", options)) as unknown as ProtoGrpcType;
+  const tls = credentials.createSsl(readPem("ca"), readPem("key"), readPem("certificate"));
+  return new api.kopra.v1.Kopra(config.seeds[config.site][0], tls);
+}
+
+function generateTransactionId(): Buffer {
+  const id = randomBytes(16);
+  id.writeUIntBE(Date.now(), 0, 6);
+  return id;
+}
+
+function executeRequest(client: KopraClient, request: Request): Promise<Response | Error> {
+  return new Promise((complete) =>
+    client.Execute(request, { deadline: Date.now() + CALL_TIMEOUT_MILLIS }, (error, response) => complete(error ?? response!)),
+  );
+}
+
+/** Resends the write with one id until it is decided, so it applies at most once. Returns its position. */
+async function commitWrite(client: KopraClient, conditionalWrite: ConditionalWrite): Promise<number> {
+  const transactionId = generateTransactionId();
+  let failure: string | undefined;
+  for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+    const commit = { transactionId, isResend: attempt > 0, conditionalWrite };
+    const response = await executeRequest(client, { groupId: GROUP_ID, commit });
+    if (response instanceof Error) {
+      failure = response.message;
+    } else if (response.error === null || FINAL_CODES.includes(response.error.code)) {
+      return checkResponse(response).position;
+    } else {
+      failure = response.error.message;
+    }
+    await sleep(RETRY_DELAY_MILLIS);
+  }
+  throw new Error(`The outcome is unknown after ${MAX_ATTEMPTS} attempts: ${failure}`);
+}
+
+function checkResponse(response: Response): Response {
+  if (response.error !== null) {
+    throw new Error(`${response.error.code}: ${response.error.message}`);
+  }
+  return response;
+}
+
+async function printNextChange(client: KopraClient, afterPosition: number): Promise<void> {
+  const stream = client.Watch({ groupId: GROUP_ID, watch: { afterPosition } });
+  for await (const response of stream) {
+    for (const change of checkResponse(response).changes) {
+      const row = change.mutations[0].put!;
+      console.log(`position ${change.position}: ${row.key} = ${row.value.readBigInt64BE()}`);
+      stream.cancel();
+      return;
+    }
+  }
+}
+
+const client = openClient(process.argv[2]);
+const position = await commitWrite(client, { steps: [{ add: { key: Buffer.from("visits"), delta: 1 } }] });
+await printNextChange(client, position - 1);
+client.close();

@@ -1,0 +1,90 @@
+"""Increments a row in an optimistic transaction, and receives the change from a watch.
+
+Generate the `kopra.v1` modules as examples/run does, then: python3 example.py CLIENT_YAML
+"""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+import grpc
+import yaml
+from kopra.v1 import kopra_pb2 as api
+from kopra.v1.kopra_pb2_grpc import KopraStub
+
+GROUP_ID = "example/python"
+KEY = b"visits"
+MAX_ATTEMPTS = 20
+RETRY_DELAY_SECONDS = 0.2
+# Above the node's default timeout of 10 s, so that the node answers first.
+CALL_TIMEOUT_SECONDS = 12
+# These codes decide every copy of a commit. Any other failure leaves an earlier copy undecided.
+FINAL_CODES = {api.STALE_POSITION, api.CONDITION_FAILED, api.PROCEDURE_FAILED, api.LIMIT_EXCEEDED, api.INVALID_REQUEST}
+
+
+def open_channel(config_file: Path) -> grpc.Channel:
+    config = yaml.safe_load(config_file.read_bytes())
+    ca, key, certificate = ((config_file.parent / config["tls"][name]).read_bytes() for name in ("ca", "key", "certificate"))
+    return grpc.secure_channel(config["seeds"][config["site"]][0], grpc.ssl_channel_credentials(ca, key, certificate))
+
+
+def generate_transaction_id() -> bytes:
+    return (time.time_ns() // 1_000_000).to_bytes(6, "big") + os.urandom(10)
+
+
+def execute_request(stub: KopraStub, request: api.Request) -> api.Response:
+    """Resends `request` until it succeeds or is finally refused. A commit keeps its id, so it applies at most once."""
+    for _ in range(MAX_ATTEMPTS):
+        try:
+            response: api.Response = stub.Execute(request, timeout=CALL_TIMEOUT_SECONDS)
+            if not response.HasField("error") or response.error.code in FINAL_CODES:
+                return response
+            failure = response.error.message
+        except grpc.RpcError as error:
+            failure = str(error)
+        if request.HasField("commit"):
+            request.commit.is_resend = True
+        time.sleep(RETRY_DELAY_SECONDS)
+    raise RuntimeError(f"The outcome is unknown after {MAX_ATTEMPTS} attempts: {failure}")
+
+
+def check_response(response: api.Response) -> api.Response:
+    if response.HasField("error"):
+        raise RuntimeError(f"{api.ErrorCode.Name(response.error.code)}: {response.error.message}")
+    return response
+
+
+def increment_row(stub: KopraStub) -> int:
+    """Returns the position of the commit."""
+    for _ in range(MAX_ATTEMPTS):
+        read = api.ReadRequest(queries=[api.Query(get=KEY)])
+        current = check_response(execute_request(stub, api.Request(group_id=GROUP_ID, read=read)))
+        row = api.Row(key=KEY, value=b"%d" % (int(current.results[0].value or b"0") + 1))
+        commit = api.CommitRequest(
+            transaction_id=generate_transaction_id(),
+            base_position=current.position,
+            writes=api.Writes(mutations=[api.Mutation(put=row)]),
+        )
+        response = execute_request(stub, api.Request(group_id=GROUP_ID, commit=commit))
+        if response.error.code != api.STALE_POSITION:
+            break
+    return check_response(response).position
+
+
+def print_next_change(stub: KopraStub, after_position: int) -> None:
+    for response in stub.Watch(api.Request(group_id=GROUP_ID, watch=api.WatchRequest(after_position=after_position))):
+        for change in check_response(response).changes:
+            row = change.mutations[0].put
+            print(f"position {change.position}: {row.key.decode()} = {row.value.decode()}")
+            return
+
+
+def main() -> None:
+    with open_channel(Path(sys.argv[1])) as channel:
+        stub = KopraStub(channel)
+        print_next_change(stub, after_position=increment_row(stub) - 1)
+
+
+if __name__ == "__main__":
+    main()

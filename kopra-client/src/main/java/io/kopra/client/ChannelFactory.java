@@ -2,28 +2,33 @@ package io.kopra.client;
 
 import io.grpc.ManagedChannel;
 import io.kopra.client.config.Channels;
+import io.kopra.client.config.ConfigException;
 import io.kopra.client.config.TlsFiles;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates channels to nodes, and owns the one event loop that runs them. */
 final class ChannelFactory {
+    private static final System.Logger LOGGER = System.getLogger(ChannelFactory.class.getName());
+
     /** After the channels are shut down, the loop runs until it has had no task for this long. */
     private static final long SHUTDOWN_QUIET_MILLIS = 200;
 
     private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
     private final ClientConfig config;
-    private final @Nullable SslContext sslContext;
     private final EventLoopGroup eventLoops;
+    private @Nullable SslContext sslContext;
+    private List<Long> tlsModificationTimes = List.of();
 
     ChannelFactory(ClientConfig config, String threadName) {
         this.config = config;
-        TlsFiles tls = config.tls();
-        sslContext = tls == null ? null : tls.createClientContext();
+        loadTlsFilesIfChanged();
         eventLoops = Channels.createEventLoops(threadName, 1);
     }
 
@@ -31,7 +36,13 @@ final class ChannelFactory {
         return eventLoops.next();
     }
 
+    /** A new channel uses renewed TLS files. Calls must not be concurrent. */
     ManagedChannel createChannel(String nodeAddress) {
+        try {
+            loadTlsFilesIfChanged();
+        } catch (ConfigException exception) {
+            LOGGER.log(System.Logger.Level.WARNING, "Keeping the previous TLS files: " + exception.getMessage());
+        }
         return Channels.createChannelBuilder(nodeAddress, config.getDialAddress(nodeAddress), sslContext, eventLoops)
                 .build();
     }
@@ -40,5 +51,19 @@ final class ChannelFactory {
     @SuppressWarnings("FutureReturnValueIgnored")
     void stopEventLoop() {
         eventLoops.shutdownGracefully(SHUTDOWN_QUIET_MILLIS, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void loadTlsFilesIfChanged() {
+        TlsFiles tls = config.tls();
+        if (tls == null) {
+            return;
+        }
+        List<Long> modificationTimes = Stream.of(tls.ca(), tls.certificate(), tls.key())
+                .map(path -> path.toFile().lastModified())
+                .toList();
+        if (!modificationTimes.equals(tlsModificationTimes)) {
+            tlsModificationTimes = modificationTimes;
+            sslContext = tls.createClientContext();
+        }
     }
 }

@@ -74,6 +74,9 @@ final class Dispatcher implements NodeEndpoint.Listener {
         if (isClosed()) {
             return rejectOperation(operation, ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
         }
+        if (deadline.isExpired(System.nanoTime())) {
+            return rejectOperation(operation, ErrorCode.UNAVAILABLE, "The timeout passed before the request was sent");
+        }
         if (!changeInFlightTotals(operation, 1)) {
             changeInFlightTotals(operation, -1);
             return rejectOperation(

@@ -109,6 +109,18 @@ class TransactionTest extends FakeClusterFixture {
     }
 
     @Test
+    void refusesAFunctionThatOutlastsItsTimeout() {
+        Duration timeout = Duration.ofMillis(20);
+        CommitOutcome outcome = client.runTransaction(GROUP, timeout, transaction -> {
+            transaction.putLong(KEY, 1);
+            Deadline deadline = Deadline.startTimeout(timeout);
+            waitUntil(() -> deadline.isExpired(System.nanoTime()));
+        });
+        assertThat(outcome).isInstanceOf(Refused.class);
+        assertThat(home.requests).isEmpty();
+    }
+
+    @Test
     void readOnlyTransactionUsesAndReleasesItsPin() {
         long sum = client.runReadOnlyTransaction(
                 GROUP, ReadMode.CURRENT, TIMEOUT, transaction -> transaction.getLong(KEY) + transaction.getLong(KEY));

@@ -135,10 +135,10 @@ public final class Evaluator {
         Delivery delivery = call.getDelivery();
         EntryBuilder entry = new EntryBuilder(context);
         MessageSequence mark = Inbox.readHighWaterMark(delivery.getSenderGroupId(), entry);
-        if (OutboxKeys.SEQUENCE_ORDER.compare(mark, delivery.getSequence()) >= 0) {
+        if (!OutboxKeys.isBefore(mark, delivery.getSequence())) {
             return new Evaluation.Answer(createResponse(context.position()));
         }
-        if (OutboxKeys.SEQUENCE_ORDER.compare(mark, delivery.getPredecessor()) < 0) {
+        if (OutboxKeys.isBefore(mark, delivery.getPredecessor())) {
             return createAnswer(
                     context,
                     KopraException.createError(ErrorCode.UNAVAILABLE, "The preceding message has not been applied"));

@@ -23,7 +23,13 @@ final class Outbox {
 
     /** Called at most once for an entry, because the indexes of {@code messages} become their sequences. */
     static void enqueueMessages(List<QueueMessage> messages, Authority authority, EntryBuilder entry) {
-        GroupState.Builder state = entry.getState();
+        if (messages.isEmpty()) {
+            return;
+        }
+        GroupState.Builder state = entry.getState().setLastOutboxPosition(entry.getPosition());
+        if (state.getOutboxMessageCount() == 0) {
+            state.setFirstOutboxPosition(entry.getPosition());
+        }
         for (int index = 0; index < messages.size(); index++) {
             QueueMessage message = messages.get(index);
             MessageSequence sequence = MessageSequence.newBuilder()
@@ -64,6 +70,13 @@ final class Outbox {
             }
         }
         removedCounts.forEach((sequence, removedCount) -> releaseMessage(sequence, removedCount, entry));
+        if (entry.getState().getOutboxMessageCount() == 0) {
+            entry.getState().clearFirstOutboxPosition().clearLastOutboxPosition();
+        } else if (removedCounts.values().stream().mapToLong(Integer::longValue).sum()
+                == entry.getContext().state().getOutboxMessageCount()) {
+            // Only the messages of this entry remain.
+            entry.getState().setFirstOutboxPosition(entry.getState().getLastOutboxPosition());
+        }
     }
 
     private static void releaseMessage(MessageSequence sequence, int removedCount, EntryBuilder entry) {

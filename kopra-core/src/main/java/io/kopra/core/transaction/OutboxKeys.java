@@ -2,20 +2,14 @@ package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.kopra.api.KeyRanges;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.core.proto.MessageSequence;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
 
-/** The keys of the outbox's row spaces. Encoded sequences have the order of {@link #SEQUENCE_ORDER}. */
+/** The keys of the outbox's row spaces. Encoded sequences have the order of {@link #isBefore}. */
 public final class OutboxKeys {
     /** Precedes every message. */
     public static final MessageSequence NO_SEQUENCE = MessageSequence.getDefaultInstance();
-
-    public static final Comparator<MessageSequence> SEQUENCE_ORDER =
-            Comparator.comparingLong(MessageSequence::getPosition).thenComparingInt(MessageSequence::getIndex);
 
     private static final int SEQUENCE_BYTES = Long.BYTES + Integer.BYTES;
 
@@ -42,11 +36,18 @@ public final class OutboxKeys {
         return encodeReceiver(receiverGroupId).concat(encodeSequence(sequence));
     }
 
-    /** Returns the keys of {@link RowSpace#OUTBOX_DELIVERIES} for one receiver's messages after {@code sequence}. */
-    public static KeyRange createDeliveryRange(String receiverGroupId, MessageSequence sequence) {
-        return KeyRanges.createRange(
-                KeyRanges.computeSuccessor(encodeDeliveryKey(receiverGroupId, sequence)),
-                KeyRanges.createPrefixRange(encodeReceiver(receiverGroupId)).getEnd());
+    /** Returns a sequence above those of {@code position}, and below those of later positions. */
+    public static MessageSequence createEndSequence(long position) {
+        return MessageSequence.newBuilder()
+                .setPosition(position)
+                .setIndex(Integer.MAX_VALUE)
+                .build();
+    }
+
+    public static boolean isBefore(MessageSequence first, MessageSequence second) {
+        return first.getPosition() == second.getPosition()
+                ? first.getIndex() < second.getIndex()
+                : first.getPosition() < second.getPosition();
     }
 
     private static ByteString encodeReceiver(String receiverGroupId) {

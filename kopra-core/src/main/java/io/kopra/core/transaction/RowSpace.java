@@ -94,7 +94,7 @@ public enum RowSpace {
     }
 
     /** The inverse of {@link #encodeMutation}. */
-    public Mutation decodeMutation(Mutation storedMutation) {
+    public static Mutation decodeMutation(Mutation storedMutation) {
         Mutation.Builder mutation = Mutation.newBuilder();
         switch (storedMutation.getKindCase()) {
             case PUT -> mutation.setPut(decodeRow(storedMutation.getPut()));

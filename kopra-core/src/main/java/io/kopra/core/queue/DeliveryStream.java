@@ -1,0 +1,138 @@
+package io.kopra.core.queue;
+
+import io.kopra.core.proto.Delivery;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.queue.OutboxReader.Payload;
+import io.kopra.core.queue.OutboxReader.PayloadRequest;
+import io.kopra.core.transaction.OutboxKeys;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * The sliding window of one (sender, receiver) pair. After a failure it sends nothing until every outstanding call has
+ * returned, and then starts again from the first unacknowledged message with a window of one.
+ */
+final class DeliveryStream {
+    private static final int INITIAL_WINDOW_MESSAGES = 32;
+    private static final int MAX_WINDOW_MESSAGES = 1_024;
+    private static final long MAX_WINDOW_BYTES = 2 << 20;
+
+    private final String receiverGroupId;
+    private final ArrayDeque<MessageSequence> unacknowledgedSequences = new ArrayDeque<>(1);
+
+    /** The receiver has every message through this sequence. */
+    private MessageSequence acknowledgedSequence;
+    /** Every message through this sequence is acknowledged or in flight. */
+    private MessageSequence readSequence;
+    /** The last message that is known to exist. */
+    private MessageSequence listedSequence;
+
+    private int windowMessages = INITIAL_WINDOW_MESSAGES;
+    private int outstandingCallCount;
+    private long outstandingBytes;
+    private boolean isFailed;
+    private int consecutiveFailureCount;
+    private long oldestEnqueuedMillis;
+
+    /** Whether the stream waits for a read of payloads, or is part of one. */
+    boolean isReading;
+    /** What the attempt in progress has taken from the budget for retries. */
+    long retryBytes;
+
+    /** {@code start} is a sequence through which the receiver has every message. */
+    DeliveryStream(String receiverGroupId, MessageSequence start, long enqueuedMillis) {
+        this.receiverGroupId = receiverGroupId;
+        this.acknowledgedSequence = start;
+        this.readSequence = start;
+        this.listedSequence = start;
+        this.oldestEnqueuedMillis = enqueuedMillis;
+    }
+
+    String getReceiverGroupId() {
+        return receiverGroupId;
+    }
+
+    int getConsecutiveFailureCount() {
+        return consecutiveFailureCount;
+    }
+
+    /** Returns a time at or before which the first unacknowledged message was enqueued. */
+    long getOldestEnqueuedMillis() {
+        return oldestEnqueuedMillis;
+    }
+
+    void addListedMessage(MessageSequence sequence) {
+        if (OutboxKeys.isBefore(listedSequence, sequence)) {
+            listedSequence = sequence;
+        }
+    }
+
+    boolean isFailed() {
+        return isFailed;
+    }
+
+    boolean hasOutstandingCalls() {
+        return outstandingCallCount > 0;
+    }
+
+    boolean hasUnreadMessages() {
+        return OutboxKeys.isBefore(readSequence, listedSequence);
+    }
+
+    boolean isWindowOpen() {
+        return outstandingCallCount < windowMessages && outstandingBytes < MAX_WINDOW_BYTES;
+    }
+
+    PayloadRequest createRequest() {
+        return new PayloadRequest(
+                receiverGroupId, readSequence, listedSequence, Math.max(1, windowMessages - outstandingCallCount));
+    }
+
+    /** Records that the payloads through {@code endSequence} are passed to {@link #startDelivery} next. */
+    void advanceReadSequence(MessageSequence endSequence) {
+        readSequence = endSequence;
+    }
+
+    /** An acknowledged message is not named as predecessor: the receiver's mark is known to cover it. */
+    Delivery startDelivery(String senderGroupId, Payload payload) {
+        Delivery.Builder delivery = Delivery.newBuilder()
+                .setSenderGroupId(senderGroupId)
+                .setSequence(payload.sequence())
+                .setMessage(payload.message().getMessage())
+                .setAuthority(payload.message().getAuthority());
+        if (!unacknowledgedSequences.isEmpty()) {
+            delivery.setPredecessor(unacknowledgedSequences.getLast());
+        }
+        unacknowledgedSequences.add(payload.sequence());
+        outstandingCallCount++;
+        outstandingBytes += payload.sizeBytes();
+        return delivery.build();
+    }
+
+    /** A success also acknowledges every earlier message; {@code onAcknowledged} receives each of them once. */
+    void finishDelivery(Payload payload, boolean isSuccess, Consumer<MessageSequence> onAcknowledged) {
+        outstandingCallCount--;
+        outstandingBytes -= payload.sizeBytes();
+        if (!isSuccess) {
+            isFailed = true;
+            return;
+        }
+        consecutiveFailureCount = 0;
+        windowMessages = Math.min(windowMessages + 1, MAX_WINDOW_MESSAGES);
+        oldestEnqueuedMillis = Math.max(oldestEnqueuedMillis, payload.message().getEnqueuedMillis());
+        while (!unacknowledgedSequences.isEmpty()
+                && !OutboxKeys.isBefore(payload.sequence(), unacknowledgedSequences.getFirst())) {
+            acknowledgedSequence = unacknowledgedSequences.remove();
+            onAcknowledged.accept(acknowledgedSequence);
+        }
+    }
+
+    /** Prepares to send the unacknowledged messages again. */
+    void rewindWindow() {
+        unacknowledgedSequences.clear();
+        readSequence = acknowledgedSequence;
+        windowMessages = 1;
+        consecutiveFailureCount++;
+        isFailed = false;
+    }
+}

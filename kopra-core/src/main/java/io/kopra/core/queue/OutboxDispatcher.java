@@ -1,0 +1,110 @@
+package io.kopra.core.queue;
+
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.GroupState;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Delivers the outboxes of the groups that this node leads, and has delivered messages removed from them. Senders take
+ * turns reading, within a shared memory budget. Every method runs on the event loop.
+ */
+public final class OutboxDispatcher {
+    /** The (sender, receiver) pairs on the heap, at about 300 bytes each; also the most senders. */
+    public static final int DEFAULT_MAX_STREAM_COUNT = 50_000;
+
+    private final OutboxHost host;
+    private final DispatchBudget budget;
+    private final int maxSenderCount;
+    private final Map<String, Sender> senders = new HashMap<>();
+    private final ArrayDeque<Sender> queuedSenders = new ArrayDeque<>();
+    private boolean isDispatchScheduled;
+
+    /** {@code maxPayloadBytes} bounds the messages in flight, except that one more read may always start. */
+    public OutboxDispatcher(OutboxHost host, long maxPayloadBytes, int maxStreamCount) {
+        this.host = host;
+        this.budget = new DispatchBudget(maxPayloadBytes, maxStreamCount);
+        this.maxSenderCount = maxStreamCount;
+    }
+
+    /**
+     * Reports the committed state of a group that this node leads. Call it when that state changes, and from time to
+     * time for each group with a non-empty outbox, because the dispatcher forgets groups when it has too many.
+     */
+    public void handleCommit(String groupId, GroupState state) {
+        Sender sender = senders.get(groupId);
+        if (state.getOutboxMessageCount() == 0) {
+            if (sender != null) {
+                closeSender(sender);
+            }
+            return;
+        }
+        if (sender == null) {
+            if (senders.size() >= maxSenderCount) {
+                return;
+            }
+            sender = new Sender(groupId, state, this, host, budget);
+            senders.put(groupId, sender);
+        }
+        sender.handleCommit(state);
+    }
+
+    public void handleLeadershipLoss(String groupId) {
+        Sender sender = senders.get(groupId);
+        if (sender != null) {
+            closeSender(sender);
+        }
+    }
+
+    /** Returns {@code call} with receipts of its group's messages, so that its entry also cleans the outbox. */
+    public Call attachReceipts(Call call) {
+        Sender sender = senders.get(call.getRequest().getGroupId());
+        return sender == null ? call : sender.attachReceipts(call);
+    }
+
+    /** Returns the number of groups whose outbox is being delivered. */
+    public int getSenderCount() {
+        return senders.size();
+    }
+
+    /** Returns the age of the oldest message that no receiver has acknowledged, or 0. It visits every stream. */
+    public long computeOldestMessageAgeMillis(long wallMillis) {
+        long oldestMillis = wallMillis;
+        for (Sender sender : senders.values()) {
+            oldestMillis = Math.min(oldestMillis, sender.findOldestEnqueuedMillis());
+        }
+        return wallMillis - oldestMillis;
+    }
+
+    boolean mustEvictFailedSenders() {
+        return senders.size() > maxSenderCount / 2;
+    }
+
+    void closeSender(Sender sender) {
+        if (senders.remove(sender.getGroupId(), sender)) {
+            sender.close();
+        }
+    }
+
+    /** Lets {@code sender} start its next read, after the current event and once the budget allows. */
+    void queueSender(Sender sender) {
+        if (!sender.isQueued) {
+            sender.isQueued = true;
+            queuedSenders.add(sender);
+        }
+        if (!isDispatchScheduled) {
+            isDispatchScheduled = true;
+            host.scheduleAfter(0, this::startQueries);
+        }
+    }
+
+    private void startQueries() {
+        isDispatchScheduled = false;
+        while (!queuedSenders.isEmpty() && budget.canStartRead()) {
+            Sender sender = queuedSenders.remove();
+            sender.isQueued = false;
+            sender.startQuery();
+        }
+    }
+}

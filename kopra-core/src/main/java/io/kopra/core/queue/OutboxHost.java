@@ -1,0 +1,23 @@
+package io.kopra.core.queue;
+
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** What the {@link OutboxDispatcher} needs from its node. Callbacks run on the event loop, inside the call or later. */
+public interface OutboxHost {
+    long getNowNanos();
+
+    void scheduleAfter(long delayNanos, Runnable action);
+
+    /** Routes {@code call} to the leader of its group, and responds exactly once. */
+    void submitCall(Call call, Consumer<Response> onResponse);
+
+    /**
+     * Runs {@code query} on a worker, against all row spaces of the group at its commit position. If this node does not
+     * lead the group, runs {@code onLeadershipLoss} instead.
+     */
+    <T> void queryRows(String groupId, Function<RowReader, T> query, Consumer<T> onResult, Runnable onLeadershipLoss);
+}

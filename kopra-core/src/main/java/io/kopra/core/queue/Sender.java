@@ -1,0 +1,332 @@
+package io.kopra.core.queue;
+
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.Request;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.DeliveryReceipt;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.queue.OutboxReader.Envelope;
+import io.kopra.core.queue.OutboxReader.Listing;
+import io.kopra.core.queue.OutboxReader.Payload;
+import io.kopra.core.queue.OutboxReader.PayloadPage;
+import io.kopra.core.queue.OutboxReader.PayloadRequest;
+import io.kopra.core.transaction.OutboxKeys;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers one group's outbox. It lists the messages in sequence order to learn their receivers, and keeps a {@link
+ * DeliveryStream} for each receiver that has unacknowledged ones. A stream reads its payloads only when its window is
+ * open, so the backlog of a slow receiver stays on disk and is never scanned on behalf of another.
+ *
+ * <p>If the node has too many streams, those that fail are evicted, and a second listing finds their receivers again.
+ */
+final class Sender {
+    static final int CALL_TIMEOUT_MILLIS = 5_000;
+
+    private static final long MIN_BACKOFF_NANOS = 20_000_000;
+    private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
+    private static final int MAX_STREAMS_PER_READ = 512;
+
+    private final String groupId;
+    private final OutboxDispatcher dispatcher;
+    private final OutboxHost host;
+    private final DispatchBudget budget;
+    private final ReceiptQueue receipts;
+    private final Map<String, DeliveryStream> streams = new HashMap<>();
+    private final ArrayDeque<DeliveryStream> readableStreams = new ArrayDeque<>(1);
+
+    /** The committed outbox has the messages after this sequence, through {@link #outboxEnd}. */
+    private MessageSequence outboxStart;
+
+    private MessageSequence outboxEnd;
+    /** Each message through this sequence is acknowledged or has a stream, unless streams were evicted. */
+    private MessageSequence listedSequence;
+    /** The progress of the second listing, or null if none is running. */
+    private @Nullable MessageSequence relistedSequence;
+
+    private boolean hasEvictedStreams;
+    private boolean needsRelisting;
+    private long oldestEvictedMillis = Long.MAX_VALUE;
+    private int largestMessageBytes;
+    private long outstandingBytes;
+    private boolean isQueryRunning;
+    private boolean wasLastQueryListing;
+    private boolean isPollScheduled;
+    private boolean isClosed;
+
+    /** Whether the dispatcher's queue holds this sender. */
+    boolean isQueued;
+
+    Sender(String groupId, GroupState state, OutboxDispatcher dispatcher, OutboxHost host, DispatchBudget budget) {
+        this.groupId = groupId;
+        this.dispatcher = dispatcher;
+        this.host = host;
+        this.budget = budget;
+        this.receipts = new ReceiptQueue(groupId, host, () -> dispatcher.queueSender(this));
+        this.outboxStart = OutboxKeys.createEndSequence(state.getFirstOutboxPosition() - 1);
+        this.outboxEnd = outboxStart;
+        this.listedSequence = outboxStart;
+    }
+
+    String getGroupId() {
+        return groupId;
+    }
+
+    Call attachReceipts(Call call) {
+        return receipts.attachReceipts(call);
+    }
+
+    /** Returns when the oldest listed, unacknowledged message was enqueued, or {@link Long#MAX_VALUE}. */
+    long findOldestEnqueuedMillis() {
+        long oldestMillis = oldestEvictedMillis;
+        for (DeliveryStream stream : streams.values()) {
+            oldestMillis = Math.min(oldestMillis, stream.getOldestEnqueuedMillis());
+        }
+        return oldestMillis;
+    }
+
+    void handleCommit(GroupState state) {
+        if (state.getLastOutboxPosition() > outboxEnd.getPosition()) {
+            outboxStart = OutboxKeys.createEndSequence(state.getFirstOutboxPosition() - 1);
+            outboxEnd = OutboxKeys.createEndSequence(state.getLastOutboxPosition());
+            dispatcher.queueSender(this);
+        }
+    }
+
+    /** Calls in flight return their bytes to the budget when they finish. */
+    void close() {
+        isClosed = true;
+        receipts.close();
+        budget.streamCount -= streams.size();
+        streams.values().forEach(this::finishRetry);
+        streams.clear();
+        readableStreams.clear();
+    }
+
+    /** Starts the next read of the outbox, if there is one. Listings and reads of payloads alternate. */
+    void startQuery() {
+        if (isClosed || isQueryRunning) {
+            return;
+        }
+        boolean canReadPayloads =
+                !readableStreams.isEmpty() && !receipts.isFull() && budget.isWithinSenderShare(outstandingBytes);
+        boolean hasUnlistedMessages = OutboxKeys.isBefore(listedSequence, outboxEnd);
+        MessageSequence relistingStart = relistedSequence;
+        boolean canListNewMessages = hasUnlistedMessages && budget.canListNewMessages();
+        if (canReadPayloads && (wasLastQueryListing || !canListNewMessages)) {
+            readPayloads();
+        } else if (canListNewMessages) {
+            listMessages(listedSequence, outboxEnd, listing -> listedSequence = listing.endSequence());
+        } else if (relistingStart != null && budget.canListOldMessages()) {
+            MessageSequence end = listedSequence;
+            listMessages(relistingStart, end, listing -> advanceRelisting(listing.endSequence(), end));
+        } else if (hasUnlistedMessages || relistingStart != null || needsRelisting) {
+            schedulePoll();
+        } else if (streams.isEmpty() && receipts.isEmpty()) {
+            // A node that no longer stores the group never sees the commit that empties its outbox.
+            dispatcher.closeSender(this);
+        }
+    }
+
+    /** Waits for other senders to release streams, and for evicted receivers to recover. */
+    private void schedulePoll() {
+        if (isPollScheduled) {
+            return;
+        }
+        isPollScheduled = true;
+        host.scheduleAfter(needsRelisting ? MAX_BACKOFF_NANOS : MIN_BACKOFF_NANOS, () -> {
+            isPollScheduled = false;
+            if (needsRelisting && relistedSequence == null) {
+                needsRelisting = false;
+                relistedSequence = OutboxKeys.isBefore(outboxStart, listedSequence) ? outboxStart : null;
+            }
+            dispatcher.queueSender(this);
+        });
+    }
+
+    private void advanceRelisting(MessageSequence sequence, MessageSequence end) {
+        relistedSequence = OutboxKeys.isBefore(sequence, end) ? sequence : null;
+        if (relistedSequence == null && !needsRelisting) {
+            oldestEvictedMillis = Long.MAX_VALUE;
+        }
+    }
+
+    private void listMessages(MessageSequence start, MessageSequence end, Consumer<Listing> onListed) {
+        wasLastQueryListing = true;
+        queryOutbox(rows -> new OutboxReader(rows).listMessages(start, end), listing -> {
+            for (Envelope envelope : listing.envelopes()) {
+                largestMessageBytes = Math.max(largestMessageBytes, envelope.sizeBytes());
+                for (String receiverGroupId : envelope.receiverGroupIds()) {
+                    addListedMessage(receiverGroupId, envelope, start);
+                }
+            }
+            onListed.accept(listing);
+        });
+    }
+
+    private void addListedMessage(String receiverGroupId, Envelope envelope, MessageSequence listingStart) {
+        DeliveryStream stream = streams.get(receiverGroupId);
+        if (stream == null) {
+            // Starting at the listing skips rows that only wait for their cleanup, and the tombstones of older ones.
+            MessageSequence start = hasEvictedStreams ? outboxStart : listingStart;
+            stream = new DeliveryStream(receiverGroupId, start, envelope.enqueuedMillis());
+            streams.put(receiverGroupId, stream);
+            budget.streamCount++;
+        }
+        stream.addListedMessage(envelope.sequence());
+        advanceStream(stream);
+    }
+
+    private void readPayloads() {
+        wasLastQueryListing = false;
+        List<DeliveryStream> readStreams = new ArrayList<>();
+        List<PayloadRequest> requests = new ArrayList<>();
+        while (!readableStreams.isEmpty() && readStreams.size() < MAX_STREAMS_PER_READ) {
+            readStreams.add(readableStreams.remove());
+            requests.add(readStreams.getLast().createRequest());
+        }
+        queryOutbox(rows -> new OutboxReader(rows).readPayloads(requests), pages -> {
+            readStreams.subList(pages.size(), readStreams.size()).reversed().forEach(readableStreams::addFirst);
+            for (int index = 0; index < pages.size() && !isClosed; index++) {
+                sendPage(readStreams.get(index), pages.get(index));
+            }
+        });
+    }
+
+    private <T> void queryOutbox(Function<RowReader, T> query, Consumer<T> onResult) {
+        long reservedBytes = (long) OutboxReader.MAX_READ_BYTES + largestMessageBytes;
+        budget.usedBytes += reservedBytes;
+        isQueryRunning = true;
+        host.queryRows(
+                groupId,
+                query,
+                result -> {
+                    if (!isClosed) {
+                        onResult.accept(result);
+                    }
+                    isQueryRunning = false;
+                    releaseBytes(reservedBytes);
+                },
+                () -> {
+                    dispatcher.closeSender(this);
+                    releaseBytes(reservedBytes);
+                });
+    }
+
+    private void releaseBytes(long byteCount) {
+        budget.usedBytes -= byteCount;
+        dispatcher.queueSender(this);
+    }
+
+    private void sendPage(DeliveryStream stream, PayloadPage page) {
+        stream.advanceReadSequence(page.endSequence());
+        for (Payload payload : page.payloads()) {
+            if (stream.isFailed()) {
+                break; // The window is rewound, and the remaining payloads are read again.
+            }
+            sendPayload(stream, payload);
+        }
+        stream.isReading = false;
+        advanceStream(stream);
+    }
+
+    private void sendPayload(DeliveryStream stream, Payload payload) {
+        budget.usedBytes += payload.sizeBytes();
+        outstandingBytes += payload.sizeBytes();
+        Call call = Call.newBuilder()
+                .setRequest(Request.newBuilder()
+                        .setGroupId(stream.getReceiverGroupId())
+                        .setTimeoutMillis(CALL_TIMEOUT_MILLIS))
+                .setIsPrivileged(true)
+                .setDelivery(stream.startDelivery(groupId, payload))
+                .build();
+        host.submitCall(call, response -> {
+            outstandingBytes -= payload.sizeBytes();
+            releaseBytes(payload.sizeBytes());
+            if (isClosed) {
+                return;
+            }
+            finishRetry(stream);
+            stream.finishDelivery(
+                    payload,
+                    !response.hasError(),
+                    sequence -> receipts.addReceipt(DeliveryReceipt.newBuilder()
+                            .setReceiverGroupId(stream.getReceiverGroupId())
+                            .setSequence(sequence)
+                            .build()));
+            advanceStream(stream);
+        });
+    }
+
+    /** Takes the stream's next step, unless it waits for a read, a response or its backoff. */
+    private void advanceStream(DeliveryStream stream) {
+        if (isClosed || stream.isReading) {
+            return;
+        }
+        if (stream.isFailed()) {
+            if (!stream.hasOutstandingCalls()) {
+                handleFailedStream(stream);
+            }
+        } else if (stream.hasUnreadMessages()) {
+            if (stream.isWindowOpen()) {
+                stream.isReading = true;
+                readableStreams.add(stream);
+            }
+        } else if (!stream.hasOutstandingCalls()) {
+            removeStream(stream);
+        }
+    }
+
+    private void handleFailedStream(DeliveryStream stream) {
+        if (!budget.mustEvictFailedStreams()) {
+            stream.rewindWindow();
+            stream.isReading = true;
+            scheduleRetry(stream);
+            return;
+        }
+        removeStream(stream);
+        hasEvictedStreams = true;
+        needsRelisting = true;
+        oldestEvictedMillis = Math.min(oldestEvictedMillis, stream.getOldestEnqueuedMillis());
+        boolean isListed = !OutboxKeys.isBefore(listedSequence, outboxEnd) && relistedSequence == null;
+        if (streams.isEmpty() && receipts.isEmpty() && isListed && dispatcher.mustEvictFailedSenders()) {
+            dispatcher.closeSender(this);
+        }
+    }
+
+    private void scheduleRetry(DeliveryStream stream) {
+        int doublingCount = Math.min(stream.getConsecutiveFailureCount() - 1, Short.SIZE);
+        host.scheduleAfter(Math.min(MIN_BACKOFF_NANOS << doublingCount, MAX_BACKOFF_NANOS), () -> {
+            if (isClosed) {
+                return;
+            }
+            if (!budget.canStartRetry()) {
+                scheduleRetry(stream);
+                return;
+            }
+            stream.retryBytes = largestMessageBytes;
+            budget.retryBytes += stream.retryBytes;
+            readableStreams.add(stream);
+            dispatcher.queueSender(this);
+        });
+    }
+
+    private void finishRetry(DeliveryStream stream) {
+        budget.retryBytes -= stream.retryBytes;
+        stream.retryBytes = 0;
+    }
+
+    private void removeStream(DeliveryStream stream) {
+        finishRetry(stream);
+        streams.remove(stream.getReceiverGroupId());
+        budget.streamCount--;
+    }
+}

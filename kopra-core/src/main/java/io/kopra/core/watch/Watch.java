@@ -1,0 +1,93 @@
+package io.kopra.core.watch;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Response;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One watch request, and the response that it collects. It has no response object while it is idle. */
+final class Watch {
+    /** A response ends after the change that brings it to this size. */
+    static final int MAX_RESPONSE_BYTES = Limits.MAX_PAGE_BYTES;
+
+    static final Comparator<Watch> DEADLINE_ORDER =
+            Comparator.<Watch>comparingLong(watch -> watch.deadlineNanos).thenComparingLong(watch -> watch.id);
+
+    private final long id;
+    private final String groupId;
+    private final long deadlineNanos;
+    private final Consumer<Response> onResponse;
+
+    /** The caller has, or the response holds, every change through this position. */
+    private long position;
+
+    private Response.@Nullable Builder response;
+    private int responseBytes;
+
+    /** The neighbors in the registry's list of the group's watches. */
+    @Nullable
+    Watch previous;
+
+    @Nullable
+    Watch next;
+
+    Watch(long id, String groupId, long afterPosition, long deadlineNanos, Consumer<Response> onResponse) {
+        this.id = id;
+        this.groupId = groupId;
+        this.position = afterPosition;
+        this.deadlineNanos = deadlineNanos;
+        this.onResponse = onResponse;
+    }
+
+    String getGroupId() {
+        return groupId;
+    }
+
+    long getPosition() {
+        return position;
+    }
+
+    long getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    boolean hasResponse() {
+        return response != null;
+    }
+
+    /** Adds {@code entry}, which is above the watch's position, if it is the next one and the response has capacity. */
+    void addEntry(CommittedEntry entry) {
+        if (entry.change().getPosition() != position + 1) {
+            reportGap();
+        } else if (entry.isRestore()) {
+            reportError(ErrorCode.POSITION_TOO_OLD, "The group was restored at position " + (position + 1));
+        } else if (response == null || (!response.hasError() && responseBytes < MAX_RESPONSE_BYTES)) {
+            response = response == null ? Response.newBuilder() : response;
+            position++;
+            if (entry.change().getMutationsCount() > 0) {
+                response.addChanges(entry.change());
+                responseBytes += entry.change().getSerializedSize();
+            }
+        }
+    }
+
+    void reportGap() {
+        reportError(ErrorCode.POSITION_TOO_OLD, "This node does not retain the changes after position " + position);
+    }
+
+    /** Changes that were collected before the error are returned instead; the caller's next request meets it again. */
+    void reportError(ErrorCode code, String message) {
+        if (response == null) {
+            response = Response.newBuilder().setError(KopraException.createError(code, message));
+        }
+    }
+
+    void sendResponse() {
+        onResponse.accept((response == null ? Response.newBuilder() : response)
+                .setPosition(position)
+                .build());
+    }
+}

@@ -1,0 +1,151 @@
+package io.kopra.core.watch;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Response;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The waiting watches of a node. They are keyed by group id and refer to no replica, so a watched group may leave the
+ * cache. Responses are collected as entries commit, and sent by {@link #sendResponses}. It runs on the event loop.
+ */
+public final class WatchRegistry {
+    /** Where a replica's committed log ends: its commit position, and that entry's offset in the history. */
+    public record LogEnd(long position, long historyOffset) {}
+
+    private final ChangeHistory history;
+    private final int maxWatchCount;
+    /** The head of each group's doubly linked list. */
+    private final Map<String, Watch> firstWatches = new HashMap<>();
+
+    private final TreeSet<Watch> watchesByDeadline = new TreeSet<>(Watch.DEADLINE_ORDER);
+    private final ArrayDeque<Watch> answeredWatches = new ArrayDeque<>();
+    private long nextWatchId;
+
+    public WatchRegistry(ChangeHistory history, int maxWatchCount) {
+        this.history = history;
+        this.maxWatchCount = maxWatchCount;
+    }
+
+    public int getWatchCount() {
+        return watchesByDeadline.size();
+    }
+
+    public boolean isWatched(String groupId) {
+        return firstWatches.containsKey(groupId);
+    }
+
+    public boolean hasResponses() {
+        return !answeredWatches.isEmpty();
+    }
+
+    /** Responds now from the history if the replica is past {@code afterPosition}; otherwise waits. */
+    public void addWatch(
+            String groupId, long afterPosition, LogEnd logEnd, long deadlineNanos, Consumer<Response> onResponse) {
+        Watch watch = new Watch(nextWatchId++, groupId, afterPosition, deadlineNanos, onResponse);
+        if (logEnd.position() > afterPosition) {
+            readHistory(watch, logEnd);
+        } else if (getWatchCount() >= maxWatchCount) {
+            watch.reportError(ErrorCode.OVERLOADED, "The node has reached its limit of " + maxWatchCount + " watches");
+        }
+        if (watch.hasResponse()) {
+            watch.sendResponse();
+            return;
+        }
+        watchesByDeadline.add(watch);
+        watch.next = firstWatches.put(groupId, watch);
+        if (watch.next != null) {
+            watch.next.previous = watch;
+        }
+    }
+
+    /**
+     * Records a committed entry, and returns the group's new history offset. Waiting watches receive the entry itself,
+     * also if it is too large for the history.
+     */
+    public long handleCommit(String groupId, long position, long previousOffset, ByteString effects) {
+        CommittedEntry entry = null;
+        for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
+            if (watch.getPosition() < position) {
+                entry = entry == null ? CommittedEntry.decodeEntry(position, effects) : entry;
+                queueResponse(watch);
+                watch.addEntry(entry);
+            }
+        }
+        return history.appendChange(groupId, position, previousOffset, effects);
+    }
+
+    /** Ends the watches that missed an entry, because the replica skipped it or installed a snapshot. */
+    public void handleCommitPosition(String groupId, long commitPosition) {
+        for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
+            if (watch.getPosition() < commitPosition) {
+                queueResponse(watch);
+                watch.reportGap();
+            }
+        }
+    }
+
+    /** Ends each watch whose group matches {@code isAffected}. It visits every watch. */
+    public void failWatches(Predicate<String> isAffected, ErrorCode code, String message) {
+        for (Watch watch : watchesByDeadline) {
+            if (isAffected.test(watch.getGroupId())) {
+                queueResponse(watch);
+                watch.reportError(code, message);
+            }
+        }
+    }
+
+    /** Sends the collected responses, and an empty one to each watch whose deadline is at or before the given time. */
+    public void sendResponses(long expiryNanos) {
+        while (!answeredWatches.isEmpty()) {
+            finishWatch(answeredWatches.remove());
+        }
+        while (!watchesByDeadline.isEmpty() && watchesByDeadline.first().getDeadlineNanos() <= expiryNanos) {
+            finishWatch(watchesByDeadline.first());
+        }
+    }
+
+    private void readHistory(Watch watch, LogEnd logEnd) {
+        long position = watch.getPosition();
+        List<ByteString> effectsList = history.readEffects(
+                watch.getGroupId(), logEnd.position(), logEnd.historyOffset(), position, Watch.MAX_RESPONSE_BYTES);
+        for (ByteString effects : effectsList) {
+            watch.addEntry(CommittedEntry.decodeEntry(++position, effects));
+        }
+        if (effectsList.isEmpty()) {
+            watch.reportGap();
+        }
+    }
+
+    /** Called just before the watch receives an entry or an error. */
+    private void queueResponse(Watch watch) {
+        if (!watch.hasResponse()) {
+            answeredWatches.add(watch);
+        }
+    }
+
+    private void finishWatch(Watch watch) {
+        if (!watchesByDeadline.remove(watch)) {
+            return;
+        }
+        Watch previous = watch.previous;
+        Watch next = watch.next;
+        if (next != null) {
+            next.previous = previous;
+        }
+        if (previous != null) {
+            previous.next = next;
+        } else if (next != null) {
+            firstWatches.put(watch.getGroupId(), next);
+        } else {
+            firstWatches.remove(watch.getGroupId());
+        }
+        watch.sendResponse();
+    }
+}

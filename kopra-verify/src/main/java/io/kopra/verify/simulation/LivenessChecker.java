@@ -1,0 +1,205 @@
+package io.kopra.verify.simulation;
+
+import static io.kopra.verify.simulation.cluster.Violation.requireTrue;
+
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.Placement;
+import io.kopra.verify.simulation.cluster.ClusterObserver;
+import io.kopra.verify.simulation.cluster.ClusterSettings;
+import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.Scheduler;
+import io.kopra.verify.simulation.cluster.SeededRandom;
+import io.kopra.verify.simulation.cluster.SimulatedCluster;
+import io.kopra.verify.simulation.cluster.Violation;
+import io.kopra.verify.simulation.workload.Action;
+import io.kopra.verify.simulation.workload.Ledger;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a cluster makes progress once enough of it is healthy. Bounds are in lease durations. */
+final class LivenessChecker {
+    /** Frames that a fault held back take up to 4 lease durations, and stalled syncs and jobs as long again. */
+    private static final int PROGRESS_TIMEOUT_LEASES = 20;
+
+    private static final int CONVERGENCE_TIMEOUT_LEASES = 60;
+    private static final int QUIET_LEASES = 3;
+
+    private final Testbed testbed;
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final long leaseNanos;
+    private long lastGroupMessageNanos;
+    private String lastGroupMessageGroupId = "";
+
+    LivenessChecker(Testbed testbed) {
+        this.testbed = testbed;
+        this.cluster = testbed.cluster();
+        this.scheduler = cluster.getScheduler();
+        this.leaseNanos = cluster.getSettings().getLeaseNanos();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
+                if (frame.getGroupMessagesCount() > 0) {
+                    lastGroupMessageNanos = scheduler.getNowNanos();
+                    lastGroupMessageGroupId = frame.getGroupMessages(0).getGroupId();
+                }
+            }
+        });
+    }
+
+    /** Checks that each group commits and serves a current read for a client in one of {@code healthySites}. */
+    void checkProgress(List<String> groupIds, List<Integer> healthySites, SeededRandom random) {
+        List<Request> requests = new ArrayList<>();
+        for (String groupId : groupIds) {
+            Action action = testbed.registry().createAction();
+            Request.Builder request = Request.newBuilder().setGroupId(groupId);
+            requests.add(request.setCommit(testbed.client()
+                            .createCommit(action.id())
+                            .setConditionalWrite(action.encodeConditionalWrite()))
+                    .build());
+            requests.add(request.setRead(Ledger.createRead(Consistency.CURRENT)).build());
+        }
+        executeRequests(requests, () -> random.drawElement(healthySites));
+    }
+
+    /**
+     * Checks that a healthy cluster repairs every group and then falls silent, with no request to help it. Only then
+     * does it look at the replicas, because that loads them.
+     */
+    void checkConvergence(List<String> groupIds) {
+        lastGroupMessageNanos = scheduler.getNowNanos();
+        for (int leaseCount = 0; ; leaseCount++) {
+            scheduler.runFor(leaseNanos);
+            String activity = findActivity();
+            if (activity == null) {
+                break;
+            }
+            requireTrue(
+                    leaseCount < CONVERGENCE_TIMEOUT_LEASES,
+                    "convergence",
+                    "After %d lease durations, %s",
+                    leaseCount,
+                    activity);
+        }
+        groupIds.forEach(this::checkReplicas);
+        testbed.checker().checkNothingPending();
+    }
+
+    /** Reads every row of every group at every site, for the safety checks to compare with the model. */
+    void auditRows(List<String> groupIds) {
+        for (int site : cluster.getSettings().topology().listSites()) {
+            ReadRequest.Builder read = Ledger.createRead(Consistency.CURRENT)
+                    .addQueries(Query.newBuilder().setScan(Scan.getDefaultInstance()))
+                    .addQueries(Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()));
+            executeRequests(
+                    groupIds.stream()
+                            .map(groupId -> Request.newBuilder()
+                                    .setGroupId(groupId)
+                                    .setRead(read)
+                                    .build())
+                            .toList(),
+                    () -> site);
+        }
+    }
+
+    private void executeRequests(List<Request> requests, IntSupplier drawSite) {
+        Set<Request> unanswered = new HashSet<>(requests);
+        long timeoutNanos = PROGRESS_TIMEOUT_LEASES * leaseNanos;
+        for (Request request : requests) {
+            int site = drawSite.getAsInt();
+            testbed.client().executeRequest(site, request, timeoutNanos, response -> {
+                // A wall clock that was a year ahead can leave the id of a resend too old, which is an answer.
+                requireTrue(
+                        !response.hasError() || response.getError().getCode() == ErrorCode.TRANSACTION_ID_TOO_OLD,
+                        "progress",
+                        "A %s of %s from site %s ended with %s: %s",
+                        request.getOperationCase(),
+                        request.getGroupId(),
+                        ClusterSettings.Topology.formatSiteName(site),
+                        response.getError().getCode(),
+                        response.getError().getMessage());
+                unanswered.remove(request);
+            });
+        }
+        requireTrue(
+                scheduler.runUntil(unanswered::isEmpty, 2 * timeoutNanos),
+                "progress",
+                "%d requests never ended",
+                unanswered.size());
+    }
+
+    /** Returns what shows that repair is not over, or null. */
+    private @Nullable String findActivity() {
+        for (Machine machine : cluster.getMachines()) {
+            NodeStatus status = machine.getStatus();
+            if (status == null || status.getState() != NodeState.RUNNING) {
+                return machine + " is not running";
+            }
+            if (status.getLaggingGroupCount() > 0 || status.getOutboxGroupCount() > 0) {
+                return "%s has laggingGroupCount=%d, outboxGroupCount=%d"
+                        .formatted(machine, status.getLaggingGroupCount(), status.getOutboxGroupCount());
+            }
+            if (status.getPeersList().stream().anyMatch(peer -> peer.getIsSuspected() || peer.getIsRelayed())) {
+                return machine + " suspects a peer or relays to it";
+            }
+        }
+        boolean isQuiet = scheduler.getNowNanos() - lastGroupMessageNanos >= QUIET_LEASES * leaseNanos;
+        return isQuiet ? null : "nodes still exchange messages about " + lastGroupMessageGroupId;
+    }
+
+    private void checkReplicas(String groupId) {
+        long position = testbed.checker().getChosenPosition(groupId);
+        Placement placement = testbed.checker().getChosenPlacement(groupId);
+        Set<Long> checksums = new HashSet<>();
+        for (int site : cluster.getSettings().topology().listSites()) {
+            Machine machine = cluster.findVoter(groupId, site);
+            ReplicaStatus replica = describeReplica(machine, groupId);
+            boolean isFull = ((placement.getFullSites() | placement.getPromotedSites()) >> site & 1) != 0;
+            if (replica.getLastPosition() != position
+                    || replica.getCommitPosition() != position
+                    || replica.getStablePosition() != position
+                    || replica.getMarkedPosition() != 0
+                    || replica.getOutboxMessageCount() != 0
+                    || (position > 0 && replica.getHasRows() != isFull)) {
+                throw new Violation(
+                        "convergence",
+                        "%s is chosen through position %d, and %s (isFull=%s) has %s"
+                                .formatted(groupId, position, machine, isFull, Trace.formatMessage(replica)));
+            }
+            if (isFull) {
+                checksums.add(replica.getChecksum());
+            }
+        }
+        requireTrue(
+                checksums.size() <= 1,
+                "replica checksum",
+                "The full replicas of %s differ at position %d",
+                groupId,
+                position);
+    }
+
+    ReplicaStatus describeReplica(Machine machine, String groupId) {
+        List<ReplicaStatus> statuses = new ArrayList<>();
+        machine.runOnNode(node -> node.describeReplica(groupId, true, statuses::add));
+        requireTrue(
+                scheduler.runUntil(() -> !statuses.isEmpty(), leaseNanos),
+                "progress",
+                "%s does not describe %s",
+                machine,
+                groupId);
+        return statuses.getFirst();
+    }
+}

@@ -1,0 +1,144 @@
+package io.kopra.verify.simulation.check;
+
+import io.kopra.api.Shards;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.client.CommitOutcome;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.Route;
+import io.kopra.core.proto.WalBatch;
+import io.kopra.verify.simulation.cluster.ClusterObserver;
+import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.Violation;
+import io.kopra.verify.simulation.workload.ActionRegistry;
+import io.kopra.verify.simulation.workload.SimulatedClient;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Routes everything that leaves a node to the checks of its group. */
+public final class SafetyChecker implements ClusterObserver, SimulatedClient.OutcomeListener {
+    private record GroupChecks(
+            ConsensusChecker consensus, GroupHistory history, ResponseChecker responses, DataOrderChecker dataOrder) {}
+
+    private record PendingCall(Machine machine, Request request, long floorPosition, long floorCount) {}
+
+    private final int siteCount;
+    private final ActionRegistry registry;
+    private final QueueChecker queueChecker = new QueueChecker();
+    private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
+    private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
+
+    public SafetyChecker(int siteCount, ActionRegistry registry) {
+        this.siteCount = siteCount;
+        this.registry = registry;
+    }
+
+    @Override
+    public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
+        for (GroupRecord record : records.getGroupRecordsList()) {
+            getChecks(record.getGroupId()).consensus.checkDurableRecord(machine.getSite(), record);
+        }
+    }
+
+    @Override
+    public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
+        if (frame.getRoute() != Route.FROM_RELAY) {
+            for (GroupMessage message : frame.getGroupMessagesList()) {
+                getChecks(message.getGroupId()).consensus.checkSentMessage(sender.getSite(), message);
+            }
+        }
+    }
+
+    @Override
+    public void onCallSubmitted(Machine machine, Call call) {
+        Request request = call.getRequest();
+        GroupChecks checks = getChecks(request.getGroupId());
+        pendingCalls.put(
+                request.getRequestId(),
+                new PendingCall(
+                        machine,
+                        request,
+                        checks.responses.recordRequest(request),
+                        checks.dataOrder.recordRequest(request)));
+    }
+
+    @Override
+    public void onCallAnswered(Machine machine, Call call, Response response) {
+        Request request = call.getRequest();
+        PendingCall pending = pendingCalls.remove(request.getRequestId());
+        if (pending == null || response.getRequestId() != request.getRequestId()) {
+            throw new Violation(
+                    "one response",
+                    "%s answers request %d twice, or with another id".formatted(machine, request.getRequestId()));
+        }
+        GroupChecks checks = getChecks(request.getGroupId());
+        checks.responses.checkResponse(request, pending.floorPosition, response);
+        checks.dataOrder.checkResponse(request, pending.floorCount, response);
+    }
+
+    @Override
+    public void onProcessStopped(Machine machine) {
+        pendingCalls.values().removeIf(call -> call.machine.equals(machine));
+    }
+
+    @Override
+    public void onOutcome(String groupId, CommitOutcome outcome) {
+        if (outcome instanceof CommitOutcome.Refused refused) {
+            getChecks(groupId)
+                    .history
+                    .recordRefusal(
+                            ActionRegistry.decodeId(refused.transactionId().bytes()),
+                            refused.error().getCode());
+        }
+    }
+
+    /** Returns the last position that a majority has durably accepted in one ballot. */
+    public long getChosenPosition(String groupId) {
+        return getChecks(groupId).history.getLastPosition();
+    }
+
+    public Placement getChosenPlacement(String groupId) {
+        return getChecks(groupId)
+                .history
+                .getVersion(getChosenPosition(groupId))
+                .state()
+                .getPlacement();
+    }
+
+    /** Returns the position of the commit or message {@code id}, or 0 if it has taken no effect. */
+    public long findPosition(String groupId, long id) {
+        return getChecks(groupId).history.findPosition(id);
+    }
+
+    /** Checks a cluster that has been healthy and idle for longer than any request's timeout. */
+    public void checkNothingPending() {
+        queueChecker.checkDrained();
+        pendingCalls.forEach((requestId, call) -> {
+            throw new Violation(
+                    "one response",
+                    "%s never answered request %d on %s".formatted(call.machine, requestId, call.request.getGroupId()));
+        });
+    }
+
+    private GroupChecks getChecks(String groupId) {
+        return checksByGroupId.computeIfAbsent(groupId, _ -> {
+            GroupHistory history = new GroupHistory(groupId, registry, queueChecker);
+            ConsensusChecker consensus = new ConsensusChecker(groupId, siteCount, entry -> {
+                if (!groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
+                    history.appendEntry(DecodedEntry.decodeEntry(entry));
+                }
+            });
+            return new GroupChecks(
+                    consensus,
+                    history,
+                    new ResponseChecker(groupId, consensus, history, registry),
+                    new DataOrderChecker(groupId));
+        });
+    }
+}

@@ -1,0 +1,27 @@
+package io.kopra.verify.simulation.cluster;
+
+/** The parts of a machine that outlive its processes, and the controls by which faults degrade them. */
+public final class Hardware {
+    public final SimulatedClock clock;
+    public final SimulatedDisk disk;
+    public final SimulatedStore store = new SimulatedStore();
+
+    /** Stops the event loop. Clocks keep running. */
+    public final Suspension pause = new Suspension();
+
+    public final Suspension hungSync = new Suspension();
+
+    /** Holds back the store writes that follow a sync. */
+    public final Suspension hungStore = new Suspension();
+
+    /** While suspended, free space is below the reserve. */
+    public final Suspension fullDisk = new Suspension();
+
+    public final Slowdown slowSync = new Slowdown();
+    public final Slowdown slowWorkers = new Slowdown();
+
+    Hardware(Scheduler scheduler, Runnable beforeDiskOperation) {
+        clock = new SimulatedClock(scheduler);
+        disk = new SimulatedDisk(beforeDiskOperation);
+    }
+}

@@ -1,0 +1,177 @@
+package io.kopra.verify.simulation.cluster;
+
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Response;
+import io.kopra.core.Node;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.WalBatch;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's host. Like a service manager, it restarts the node's process whenever no fault keeps it down. */
+public final class Machine {
+    private final SimulatedCluster cluster;
+    private final String name;
+    private final int site;
+    private final Hardware hardware;
+    private final Suspension downtime = new Suspension();
+    private final Map<String, Long> endedProcessCounters = new TreeMap<>();
+    private @Nullable NodeProcess process;
+    private @Nullable Runnable interruption;
+    private int stepsUntilInterruption;
+    private long durableSequence;
+
+    Machine(SimulatedCluster cluster, String name, int site) {
+        this.cluster = cluster;
+        this.name = name;
+        this.site = site;
+        this.hardware = new Hardware(cluster.getScheduler(), this::countStep);
+    }
+
+    static String formatAddress(String name) {
+        return name + ":1";
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public int getSite() {
+        return site;
+    }
+
+    public Hardware getHardware() {
+        return hardware;
+    }
+
+    /** Kills the process, and keeps it down until the returned action runs. The store loses unflushed writes. */
+    public Runnable killProcess() {
+        Runnable release = downtime.addHold();
+        if (process != null) {
+            process.readCounters().forEach((counter, count) -> endedProcessCounters.merge(counter, count, Long::sum));
+            process.terminate();
+            process = null;
+            hardware.store.discardUnflushedWrites(cluster.getRandom());
+            cluster.getObserver().onProcessStopped(this);
+            downtime.runWhenResumed(() -> cluster.getScheduler().scheduleAfter(0, this::startProcess));
+        }
+        return release;
+    }
+
+    /** Like {@link #killProcess}, and also damages what the WAL has not synced. */
+    public Runnable cutPower() {
+        Runnable release = killProcess();
+        hardware.disk.losePower(cluster.getRandom());
+        return release;
+    }
+
+    /**
+     * Runs {@code action} after {@code stepCount} more events or disk operations, so that it can strike inside an
+     * iteration, a segment rotation or a recovery. It replaces an earlier action that has not run.
+     */
+    public void interruptAfterSteps(int stepCount, Runnable action) {
+        stepsUntilInterruption = stepCount;
+        interruption = action;
+    }
+
+    /** Passes the node to {@code action} on its event loop, and returns true; or returns false if it is down. */
+    public boolean runOnNode(Consumer<Node> action) {
+        if (process != null) {
+            process.postNodeEvent(action);
+        }
+        return process != null;
+    }
+
+    /** Submits {@code call}, and returns false if the node is down. A node that stops never responds. */
+    public boolean submitCall(Call call, Consumer<Response> onResponse) {
+        return runOnNode(node -> {
+            cluster.getObserver().onCallSubmitted(this, call);
+            node.submitCall(call, response -> {
+                cluster.getObserver().onCallAnswered(this, call, response);
+                onResponse.accept(response);
+            });
+        });
+    }
+
+    /** Returns the node's status without waking it, or null if it is down. */
+    public @Nullable NodeStatus getStatus() {
+        return process == null ? null : process.getStatus();
+    }
+
+    /** Returns the node's counters, summed over its processes. */
+    public Map<String, Long> sumCounters() {
+        Map<String, Long> counters = new TreeMap<>(endedProcessCounters);
+        if (process != null) {
+            process.readCounters().forEach((counter, count) -> counters.merge(counter, count, Long::sum));
+        }
+        return counters;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    void startProcess() {
+        downtime.runWhenResumed(() -> {
+            cluster.getObserver().onNotice(name + " starts");
+            hardware.clock.drawOrigin(cluster.getRandom());
+            process = new NodeProcess(cluster, this);
+            process.recoverNode();
+        });
+    }
+
+    /** Stops the process after a failed disk operation, and restarts it after a while. */
+    void handleDiskFailure(IOException failure) {
+        cluster.getObserver().onNotice("%s fails: %s".formatted(name, failure.getMessage()));
+        long delayNanos = cluster.getRandom()
+                .drawLogUniform(1_000_000, cluster.getSettings().getLeaseNanos());
+        cluster.getScheduler().scheduleAfter(delayNanos, killProcess());
+    }
+
+    /** No fault of the simulator loses synced data, so a node that reports a loss is wrong. */
+    @SuppressWarnings("DoNotCallSuggester") // It is the handler of a call that must never come.
+    void handleDataLoss(String reason) {
+        throw new Violation(
+                "false data loss", "%s reports a loss although its disk is intact: %s".formatted(name, reason));
+    }
+
+    void deliverFrame(Frame frame) {
+        runOnNode(node -> {
+            cluster.getObserver().onFrameDelivered(this, frame);
+            node.receiveFrame(frame);
+        });
+    }
+
+    void recordDurableBatch(long sequence, WalBatch records) {
+        if (sequence > durableSequence) {
+            durableSequence = sequence;
+            cluster.getObserver().onBatchDurable(this, sequence, records);
+        }
+    }
+
+    void checkRecoveredSequence(long recoveredSequence) {
+        if (recoveredSequence != durableSequence) {
+            throw new Violation(
+                    "WAL durability",
+                    "%s recovered through batch %d, but batch %d was durable"
+                            .formatted(name, recoveredSequence, durableSequence));
+        }
+    }
+
+    /** Runs a due interruption. If it kills the process, unwinds the process's stack. */
+    void countStep() {
+        if (interruption != null && --stepsUntilInterruption < 0) {
+            Runnable action = interruption;
+            interruption = null;
+            action.run();
+            if (process == null) {
+                throw new NodeProcess.Killed();
+            }
+        }
+    }
+}

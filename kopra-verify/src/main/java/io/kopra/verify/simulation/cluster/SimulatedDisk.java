@@ -1,0 +1,163 @@
+package io.kopra.verify.simulation.cluster;
+
+import io.kopra.storage.DiskFullException;
+import io.kopra.storage.wal.WalDirectory;
+import io.kopra.storage.wal.WalFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The WAL directory of one machine, with a volatile cache in front of it. */
+public final class SimulatedDisk implements WalDirectory {
+    private static final byte[] ZERO_BLOCK = new byte[WalFile.BLOCK_BYTES];
+
+    private final Runnable beforeOperation;
+    private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
+    private final TreeMap<String, SimulatedFile> syncedFiles = new TreeMap<>();
+    private boolean failsNextSync;
+    private boolean isExhausted;
+
+    /** {@code beforeOperation} runs before each change, and may kill the process by throwing. */
+    SimulatedDisk(Runnable beforeOperation) {
+        this.beforeOperation = beforeOperation;
+    }
+
+    @Override
+    public List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    @Override
+    public WalFile openFile(String name) {
+        beforeOperation.run();
+        return files.computeIfAbsent(name, _ -> new SimulatedFile());
+    }
+
+    @Override
+    public void deleteFile(String name) {
+        beforeOperation.run();
+        files.remove(name);
+    }
+
+    @Override
+    public void syncDirectory() {
+        beforeOperation.run();
+        syncedFiles.clear();
+        syncedFiles.putAll(files);
+    }
+
+    public void setFailsNextSync(boolean failsNextSync) {
+        this.failsNextSync = failsNextSync;
+    }
+
+    /** While set, no file can grow. */
+    public void setExhausted(boolean isExhausted) {
+        this.isExhausted = isExhausted;
+    }
+
+    public long countBytes() {
+        return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
+    }
+
+    /** Keeps or undoes each unsynced change independently, as a disk that reorders writes does. */
+    void losePower(SeededRandom random) {
+        TreeSet<String> names = new TreeSet<>(files.keySet());
+        names.addAll(syncedFiles.keySet());
+        for (String name : names) {
+            if (random.nextBoolean()) {
+                files.compute(name, (_, _) -> syncedFiles.get(name));
+            }
+        }
+        syncedFiles.clear();
+        syncedFiles.putAll(files);
+        files.values().forEach(file -> file.discardUnsyncedBlocks(random));
+    }
+
+    private final class SimulatedFile implements WalFile {
+        /** Blocks are immutable, so they can be shared. */
+        private final List<byte[]> blocks = new ArrayList<>();
+
+        /** The synced content of each block that has changed since. */
+        private final TreeMap<Integer, byte[]> syncedBlocks = new TreeMap<>();
+
+        /** Blocks whose write-back failed. As on Linux, they stay readable, and no later sync writes them. */
+        private final BitSet failedBlocks = new BitSet();
+
+        private int syncedBlockCount;
+
+        @Override
+        public long getSizeBytes() {
+            return (long) blocks.size() * BLOCK_BYTES;
+        }
+
+        @Override
+        public void readBlocks(long offset, ByteBuffer target) {
+            for (int index = computeBlockIndex(offset, target); target.hasRemaining(); index++) {
+                target.put(blocks.get(index));
+            }
+        }
+
+        @Override
+        public void writeBlocks(long offset, ByteBuffer source) throws DiskFullException {
+            beforeOperation.run();
+            if (isExhausted && offset + source.remaining() > getSizeBytes()) {
+                throw new DiskFullException("No space left on the simulated disk");
+            }
+            for (int index = computeBlockIndex(offset, source); source.hasRemaining(); index++) {
+                byte[] block = new byte[BLOCK_BYTES];
+                source.get(block);
+                while (blocks.size() <= index) {
+                    blocks.add(ZERO_BLOCK);
+                }
+                syncedBlocks.putIfAbsent(index, blocks.set(index, block));
+                failedBlocks.clear(index);
+            }
+        }
+
+        @Override
+        public void syncData() throws IOException {
+            beforeOperation.run();
+            if (failsNextSync) {
+                failsNextSync = false;
+                syncedBlocks.keySet().forEach(failedBlocks::set);
+                throw new IOException("Simulated fsync failure");
+            }
+            syncedBlocks.keySet().removeIf(index -> !failedBlocks.get(index));
+            syncedBlockCount = blocks.size();
+        }
+
+        @Override
+        public void close() {}
+
+        void discardUnsyncedBlocks(SeededRandom random) {
+            double keepProbability = random.drawElement(List.of(0.0, 0.5, 0.9));
+            syncedBlocks.forEach((index, syncedBlock) -> {
+                if (!random.drawChance(keepProbability)) {
+                    blocks.set(index, random.nextBoolean() ? syncedBlock : tearBlock(blocks.get(index), random));
+                }
+            });
+            syncedBlockCount = random.nextInt(syncedBlockCount, blocks.size() + 1);
+            blocks.subList(syncedBlockCount, blocks.size()).clear();
+            syncedBlocks.clear();
+            failedBlocks.clear();
+        }
+
+        private static byte[] tearBlock(byte[] block, SeededRandom random) {
+            byte[] tornBlock = new byte[BLOCK_BYTES];
+            random.nextBytes(tornBlock);
+            System.arraycopy(block, 0, tornBlock, 0, (int) random.drawLogUniform(1, BLOCK_BYTES) - 1);
+            return tornBlock;
+        }
+
+        private static int computeBlockIndex(long offset, ByteBuffer buffer) {
+            if (offset % BLOCK_BYTES != 0 || buffer.remaining() % BLOCK_BYTES != 0) {
+                throw new Violation("disk alignment", "offset=%d, length=%d".formatted(offset, buffer.remaining()));
+            }
+            return (int) (offset / BLOCK_BYTES);
+        }
+    }
+}

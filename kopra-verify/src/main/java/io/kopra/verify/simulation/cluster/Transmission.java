@@ -1,0 +1,76 @@
+package io.kopra.verify.simulation.cluster;
+
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.NodeMessage;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** One frame on its way into the network, which each {@link LinkRule} may alter. */
+public final class Transmission {
+    private final Machine sender;
+    private final Machine receiver;
+    private Frame frame;
+    private int copyCount = 1;
+    private long extraDelayNanos;
+
+    Transmission(Machine sender, Machine receiver, Frame frame) {
+        this.sender = sender;
+        this.receiver = receiver;
+        this.frame = frame;
+    }
+
+    public Machine getSender() {
+        return sender;
+    }
+
+    public Machine getReceiver() {
+        return receiver;
+    }
+
+    public Frame getFrame() {
+        return frame;
+    }
+
+    public void dropFrame() {
+        copyCount = 0;
+    }
+
+    public void duplicateFrame() {
+        copyCount *= 2;
+    }
+
+    /** Holds the frame, so that later frames of its lane pass it. */
+    public void delayFrame(long delayNanos) {
+        extraDelayNanos += delayNanos;
+    }
+
+    /** Removes the matching messages, as if they had been in a lost frame of their own. */
+    public void dropGroupMessages(Predicate<GroupMessage> isDropped) {
+        if (frame.getGroupMessagesList().stream().anyMatch(isDropped)) {
+            List<GroupMessage> keptMessages = frame.getGroupMessagesList().stream()
+                    .filter(isDropped.negate())
+                    .toList();
+            frame = frame.toBuilder()
+                    .clearGroupMessages()
+                    .addAllGroupMessages(keptMessages)
+                    .build();
+        }
+    }
+
+    public boolean containsGroupMessage(GroupMessage.KindCase kind) {
+        return frame.getGroupMessagesList().stream().anyMatch(message -> message.getKindCase() == kind);
+    }
+
+    public boolean containsNodeMessage(NodeMessage.KindCase kind) {
+        return frame.getNodeMessagesList().stream().anyMatch(message -> message.getKindCase() == kind);
+    }
+
+    int getCopyCount() {
+        return copyCount;
+    }
+
+    long getExtraDelayNanos() {
+        return extraDelayNanos;
+    }
+}

@@ -1,0 +1,116 @@
+package io.kopra.verify.simulation.fault;
+
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.verify.simulation.cluster.LinkRule;
+import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.SeededRandom;
+import io.kopra.verify.simulation.cluster.SimulatedCluster;
+import io.kopra.verify.simulation.cluster.Transmission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One injected fault: it draws its victims, and collects the actions that undo it. */
+public final class Fault {
+    final SimulatedCluster cluster;
+    final SeededRandom random;
+    private final String name;
+    private final List<Runnable> undoActions = new ArrayList<>();
+    private boolean isActive = true;
+
+    Fault(SimulatedCluster cluster, SeededRandom random, String name) {
+        this.cluster = cluster;
+        this.random = random;
+        this.name = name;
+    }
+
+    boolean isActive() {
+        return isActive;
+    }
+
+    void addUndoAction(Runnable action) {
+        undoActions.add(action);
+    }
+
+    void addRule(LinkRule rule) {
+        addUndoAction(cluster.getNetwork().addRule(rule));
+    }
+
+    void endFault() {
+        if (isActive) {
+            isActive = false;
+            reportNotice("ends");
+            undoActions.forEach(Runnable::run);
+        }
+    }
+
+    void reportNotice(Object details) {
+        cluster.getObserver().onNotice(name + " " + details);
+    }
+
+    /** Runs {@code action} after the delay, unless the fault has ended by then. */
+    void scheduleAfter(long delayNanos, Runnable action) {
+        cluster.getScheduler().scheduleAfter(delayNanos, whileActive(action));
+    }
+
+    /** Runs {@code action} within the next few steps of {@code machine}, unless the fault has ended by then. */
+    void interruptMachine(Machine machine, Runnable action) {
+        machine.interruptAfterSteps(random.nextInt(12), whileActive(action));
+    }
+
+    /** Passes the next machine that sends a message of a randomly chosen kind to {@code action}. */
+    void awaitSender(Consumer<Machine> action) {
+        GroupMessage.KindCase kind = random.drawElement(List.of(
+                GroupMessage.KindCase.PREPARE,
+                GroupMessage.KindCase.PROMISE,
+                GroupMessage.KindCase.ACCEPT,
+                GroupMessage.KindCase.ACCEPTED,
+                GroupMessage.KindCase.COMMITTED,
+                GroupMessage.KindCase.SNAPSHOT_REQUEST,
+                GroupMessage.KindCase.LEARN));
+        addRule(new LinkRule() {
+            private boolean hasFired;
+
+            @Override
+            public void applyRule(Transmission transmission) {
+                if (!hasFired && transmission.containsGroupMessage(kind)) {
+                    hasFired = true;
+                    reportNotice("strikes %s after %s".formatted(transmission.getSender(), kind));
+                    scheduleAfter(0, () -> action.accept(transmission.getSender()));
+                }
+            }
+        });
+    }
+
+    /** Returns one machine, or those of one site, or those of any number of sites. */
+    List<Machine> drawVictims() {
+        List<Integer> sites = cluster.getSettings().topology().listSites();
+        List<Machine> victims = switch (random.nextInt(4)) {
+            case 0, 1 -> random.drawElements(cluster.getMachines(), 1);
+            case 2 -> cluster.getMachines(random.drawElements(sites, Math.max(1, sites.size() / 2)));
+            default -> cluster.getMachines(random.drawElements(sites, random.nextInt(1, sites.size() + 1)));
+        };
+        reportNotice("strikes " + victims);
+        return victims;
+    }
+
+    /** Applies {@code damage}, which returns its own undo action, to each victim. */
+    void damageVictims(Function<Machine, Runnable> damage) {
+        drawVictims().forEach(machine -> addUndoAction(damage.apply(machine)));
+    }
+
+    /** Returns a duration between the two multiples of the lease duration. */
+    long drawDurationNanos(double minLeaseCount, double maxLeaseCount) {
+        long leaseNanos = cluster.getSettings().getLeaseNanos();
+        return random.drawLogUniform((long) (minLeaseCount * leaseNanos), (long) (maxLeaseCount * leaseNanos));
+    }
+
+    private Runnable whileActive(Runnable action) {
+        return () -> {
+            if (isActive) {
+                action.run();
+            }
+        };
+    }
+}

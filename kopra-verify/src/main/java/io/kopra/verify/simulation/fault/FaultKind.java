@@ -1,0 +1,44 @@
+package io.kopra.verify.simulation.fault;
+
+import java.util.function.Consumer;
+
+/** Every fault that the simulator injects. */
+public enum FaultKind {
+    CRASH(ProcessFaults::crashProcesses),
+    POWER_LOSS(ProcessFaults::cutPower),
+    TOTAL_POWER_LOSS(ProcessFaults::cutAllPower),
+    INTERRUPTED_RECOVERY(ProcessFaults::interruptRecovery),
+    CRASH_INSIDE_ITERATION(ProcessFaults::crashInsideIteration),
+    CRASH_AFTER_MESSAGE(ProcessFaults::crashAfterMessage),
+    PAUSE(ProcessFaults::pauseProcesses),
+    PAUSE_INSIDE_ITERATION(ProcessFaults::pauseInsideIteration),
+    SLOW_WORKERS(ProcessFaults::slowWorkers),
+    CLOCK_DRIFT(ProcessFaults::driftClocks),
+    WALL_CLOCK_STEP(ProcessFaults::stepWallClock),
+    PARTITION(NetworkFaults::partitionNetwork),
+    PARTIAL_PARTITION(NetworkFaults::cutRandomLinks),
+    ONE_WAY_PARTITION(NetworkFaults::partitionOneWay),
+    FLAPPING_PARTITION(NetworkFaults::flapPartition),
+    PARTITION_AFTER_MESSAGE(NetworkFaults::partitionAfterMessage),
+    FRAME_LOSS(NetworkFaults::loseFrames),
+    MESSAGE_KIND_LOSS(NetworkFaults::loseMessageKinds),
+    DUPLICATION(NetworkFaults::duplicateFrames),
+    REORDERING(NetworkFaults::reorderFrames),
+    LONG_DELAY(NetworkFaults::delayFrames),
+    SLOW_SYNC(DiskFaults::slowSyncs),
+    HUNG_SYNC(DiskFaults::hangSyncs),
+    FAILED_SYNC(DiskFaults::failSync),
+    HUNG_STORE(DiskFaults::hangStore),
+    FULL_DISK(DiskFaults::fillDisks);
+
+    @SuppressWarnings("ImmutableEnumChecker") // Each is a reference to a static method.
+    private final Consumer<Fault> injector;
+
+    FaultKind(Consumer<Fault> injector) {
+        this.injector = injector;
+    }
+
+    void injectFault(Fault fault) {
+        injector.accept(fault);
+    }
+}

@@ -1,0 +1,152 @@
+package io.kopra.verify.simulation.check;
+
+import static io.kopra.verify.simulation.check.ViolationAssertions.assertViolates;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.proto.Accepted;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ConsensusCheckerTest {
+    private static final Entry FIRST_ENTRY = createEntry("first");
+    private static final Entry RIVAL_ENTRY = createEntry("rival");
+
+    private final List<Entry> chosenEntries = new ArrayList<>();
+    private final ConsensusChecker checker = new ConsensusChecker("g", 3, chosenEntries::add);
+
+    @Test
+    void choosesOnlyWhatAMajorityAcceptedInOneBallot() {
+        accept(0, 1, FIRST_ENTRY);
+        accept(1, 2, FIRST_ENTRY);
+        assertThat(chosenEntries).isEmpty();
+        accept(2, 2, FIRST_ENTRY);
+        assertThat(chosenEntries).containsExactly(FIRST_ENTRY);
+    }
+
+    @Test
+    void rejectsCommitWithoutMajority() {
+        accept(0, 1, FIRST_ENTRY);
+        assertViolates("commit without majority", () -> commitFirstPosition(0));
+        assertViolates(
+                "commit without majority",
+                () -> checker.checkSentMessage(
+                        0,
+                        GroupMessage.newBuilder()
+                                .setCommitted(Mark.newBuilder().setPosition(1))
+                                .build()));
+    }
+
+    @Test
+    void rejectsHigherBallotThatReplacesChosenEntry() {
+        chooseFirstEntry();
+        assertViolates("agreement", () -> accept(2, 3, RIVAL_ENTRY));
+    }
+
+    @Test
+    void rejectsTwoEntriesInOneBallot() {
+        accept(0, 1, FIRST_ENTRY);
+        assertViolates("agreement", () -> accept(1, 1, RIVAL_ENTRY));
+    }
+
+    @Test
+    void rejectsCommitOfLosingEntry() {
+        accept(2, 1, RIVAL_ENTRY);
+        chooseFirstEntry();
+        assertViolates("agreement", () -> commitFirstPosition(2));
+    }
+
+    @Test
+    void rejectsAcceptBelowPromise() {
+        checker.checkDurableRecord(
+                0, GroupRecord.newBuilder().setPromisedBallot(createBallot(2)).build());
+        assertViolates("promise kept", () -> accept(0, 1, FIRST_ENTRY));
+    }
+
+    @Test
+    void rejectsAcceptAcrossGap() {
+        GroupRecord.Builder record = GroupRecord.newBuilder();
+        record.getAcceptedBuilder()
+                .setBallot(createBallot(1))
+                .setFirstPosition(2)
+                .addEntries(FIRST_ENTRY);
+        assertViolates("log order", () -> checker.checkDurableRecord(0, record.build()));
+    }
+
+    @Test
+    void rejectsVotesAndReceiptsThatAreNotDurable() {
+        Accepted.Builder receipt =
+                Accepted.newBuilder().setBallot(createBallot(1)).setPosition(1);
+        for (GroupMessage.Builder message : List.of(
+                GroupMessage.newBuilder().setPromise(Promise.newBuilder().setBallot(createBallot(1))),
+                GroupMessage.newBuilder().setAccepted(receipt),
+                GroupMessage.newBuilder().setAccepted(receipt.setIsMark(true)))) {
+            assertViolates("vote before sync", () -> checker.checkSentMessage(0, message.build()));
+        }
+    }
+
+    @Test
+    void rejectsTrimmingBeforeAMajorityHoldsRows() {
+        chooseFirstEntry();
+        commitFirstPosition(0);
+        commitFirstPosition(2, FIRST_ENTRY);
+        assertViolates(
+                "retention",
+                () -> checker.checkDurableRecord(
+                        0, GroupRecord.newBuilder().setStablePosition(1).build()));
+    }
+
+    @Test
+    void rejectsDroppingRowsThatRetentionNeeds() {
+        chooseFirstEntry();
+        commitFirstPosition(0);
+        commitFirstPosition(1);
+        checker.checkDurableRecord(
+                0, GroupRecord.newBuilder().setStablePosition(1).build());
+        assertViolates(
+                "retention",
+                () -> checker.checkDurableRecord(
+                        1, GroupRecord.newBuilder().setDropsRows(true).build()));
+    }
+
+    private void chooseFirstEntry() {
+        accept(0, 2, FIRST_ENTRY);
+        accept(1, 2, FIRST_ENTRY);
+    }
+
+    private void commitFirstPosition(int site, Entry... learnedEntries) {
+        checker.checkDurableRecord(
+                site,
+                GroupRecord.newBuilder()
+                        .addAllLearnedEntries(List.of(learnedEntries))
+                        .setCommitPosition(1)
+                        .build());
+    }
+
+    private void accept(int site, int round, Entry entry) {
+        GroupRecord.Builder record = GroupRecord.newBuilder();
+        record.getAcceptedBuilder()
+                .setBallot(createBallot(round))
+                .setFirstPosition(1)
+                .addEntries(entry);
+        checker.checkDurableRecord(site, record.build());
+    }
+
+    private static Ballot createBallot(int round) {
+        return Ballot.newBuilder().setRound(round).build();
+    }
+
+    /** Site 2 is a witness. */
+    private static Entry createEntry(String effects) {
+        Entry.Builder entry = Entry.newBuilder().setEffects(ByteString.copyFromUtf8(effects));
+        entry.getStateBuilder().getPlacementBuilder().setFullSites(0b011);
+        return entry.build();
+    }
+}

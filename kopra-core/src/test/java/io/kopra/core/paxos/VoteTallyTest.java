@@ -1,0 +1,66 @@
+package io.kopra.core.paxos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.core.proto.Accepted;
+import io.kopra.core.runtime.SiteSets;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+class VoteTallyTest {
+    private static final int READER = 4;
+    private final VoteTally votes = new VoteTally(5, VoteTally.NO_POSITION);
+
+    private void recordAccept(int site, long position, long nowNanos, int grantLeftMicros) {
+        Accepted accepted = Accepted.newBuilder()
+                .setPosition(position)
+                .addAllGrantLeftMicros(Collections.nCopies(5, grantLeftMicros))
+                .build();
+        votes.recordAccepted(site, accepted, nowNanos, 0.5);
+    }
+
+    private long computeDeadline(long position) {
+        return votes.computeReaderDeadlineNanos(position, SiteSets.of(READER));
+    }
+
+    @Test
+    void findsHighestPositionOnMajority() {
+        recordAccept(0, 9, 0, 0);
+        recordAccept(1, 7, 0, 0);
+        assertThat(votes.getMajorityPosition()).isEqualTo(VoteTally.NO_POSITION);
+        recordAccept(2, 5, 0, 0);
+        assertThat(votes.getMajorityPosition()).isEqualTo(5);
+    }
+
+    @Test
+    void countsMarkAsConfirmationButNotAsVote() {
+        recordAccept(0, 1, 0, 100);
+        recordAccept(1, 1, 0, 100);
+        votes.recordAccepted(
+                READER, Accepted.newBuilder().setPosition(1).setIsMark(true).build(), 0, 0);
+        assertThat(computeDeadline(1)).isZero();
+        assertThat(votes.getMajorityPosition()).isEqualTo(VoteTally.NO_POSITION);
+    }
+
+    @Test
+    void waitsUntilGrantsEndAtMajorityPlusMargin() {
+        recordAccept(0, 1, 1000, 2);
+        recordAccept(1, 1, 1000, 8);
+        assertThat(computeDeadline(1)).isEqualTo(Long.MAX_VALUE);
+        recordAccept(2, 1, 1000, 4);
+        assertThat(computeDeadline(1)).isEqualTo(1000 + 12_000);
+        recordAccept(3, 1, 1000, 2);
+        assertThat(computeDeadline(1)).isEqualTo(1000 + 6000);
+    }
+
+    @Test
+    void keepsFirstDeadlineOfEachPosition() {
+        for (int site = 0; site < 3; site++) {
+            recordAccept(site, 1, 0, 2);
+            recordAccept(site, 1, 50_000, 2);
+            recordAccept(site, 2, 90_000, 2);
+        }
+        assertThat(computeDeadline(1)).isEqualTo(3000);
+        assertThat(computeDeadline(2)).isEqualTo(93_000);
+    }
+}

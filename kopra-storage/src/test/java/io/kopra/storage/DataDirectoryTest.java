@@ -1,0 +1,72 @@
+package io.kopra.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+    @TempDir
+    Path path;
+
+    @Test
+    void refusesSecondOpenUntilClosed() throws IOException {
+        Path nestedPath = path.resolve("sites/a1");
+        try (DataDirectory _ = DataDirectory.open(nestedPath)) {
+            assertThatThrownBy(() -> DataDirectory.open(nestedPath)).hasMessageContaining("is in use");
+        }
+        DataDirectory.open(nestedPath).close();
+    }
+
+    @Test
+    void refusesForeignDirectoryAndLeavesItUnchanged() throws IOException {
+        Path file = Files.createFile(path.resolve("notes.txt"));
+        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("it contains 'notes.txt'");
+        assertThatThrownBy(() -> DataDirectory.open(file)).hasMessageContaining("is not a directory");
+        assertThat(DurableFiles.listNames(path)).containsExactly("notes.txt");
+    }
+
+    @Test
+    void refusesUnknownFormat() throws IOException {
+        Files.writeString(path.resolve("FORMAT"), "kopra-data 2\n");
+        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("has format 'kopra-data 2'");
+    }
+
+    @Test
+    void completesInterruptedFirstStart() throws IOException {
+        Files.createFile(path.resolve("LOCK"));
+        Files.writeString(path.resolve("FORMAT.tmp"), "kop");
+        DataDirectory.open(path).close();
+        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 1");
+    }
+
+    @Test
+    void keepsOnlyTheLatestDataThatWasSetAside() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(path)) {
+            for (String name : new String[] {"first", "second"}) {
+                Files.createFile(directory.createWalDirectory().resolve(name));
+                directory.setDataAside(name + " reason");
+            }
+            assertThat(directory.createWalDirectory()).isEmptyDirectory();
+        }
+        assertThat(DurableFiles.listNames(path.resolve("set-aside/wal"))).containsExactly("second");
+        assertThat(path.resolve("set-aside/REASON")).hasContent("second reason");
+    }
+
+    @Test
+    void completesInterruptedSettingAside() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(path)) {
+            directory.setDataAside("earlier reason");
+            Files.createFile(directory.createWalDirectory().resolve("outdated"));
+            Files.createFile(path.resolve("data/REASON"));
+        }
+        try (DataDirectory directory = DataDirectory.open(path)) {
+            assertThat(directory.createWalDirectory()).isEmptyDirectory();
+        }
+        assertThat(path.resolve("set-aside/wal/outdated")).exists();
+    }
+}

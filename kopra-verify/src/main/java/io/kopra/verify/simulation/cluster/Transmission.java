@@ -36,8 +36,9 @@ public final class Transmission {
         copyCount = 0;
     }
 
+    /** A transport never repeats a frame, and forwarded calls rely on that. All other messages must tolerate it. */
     public void duplicateFrame() {
-        copyCount *= 2;
+        copyCount *= containsNodeMessage(NodeMessage.KindCase.FORWARDED_CALL) ? 1 : 2;
     }
 
     /** Holds the frame, so that later frames of its lane pass it. */

@@ -52,7 +52,7 @@ public final class KopraService {
     }
 
     /** Returns the response bytes that wait for clients to read them. */
-    long getUnsentBytes() {
+    public long getUnsentBytes() {
         return unsentBytes.get();
     }
 

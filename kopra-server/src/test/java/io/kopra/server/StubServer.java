@@ -1,0 +1,116 @@
+package io.kopra.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.StreamObserver;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.GetStatusRequest;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.client.config.Channels;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Frame;
+import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Priority;
+import io.kopra.server.observe.RequestMetrics;
+import io.kopra.server.service.KopraService;
+import io.kopra.server.service.RequestQueue;
+import io.kopra.server.service.RpcServer;
+import io.kopra.server.transport.IoThreads;
+import io.kopra.server.transport.PeerService;
+import io.kopra.server.transport.TrafficCounters;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.assertj.core.api.Assertions;
+
+/** The real event loop, port and services, in front of a protocol that the test scripts. */
+public final class StubServer implements AutoCloseable {
+    public static final String CLUSTER_ID = "test-cluster";
+    public static final long SHARD_MAP_VERSION = 7;
+
+    public final String address;
+    public final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+    public final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+    public final TrafficCounters traffic = new TrafficCounters();
+    public final IoThreads ioThreads = new IoThreads(1);
+    public final EventLoop loop;
+    public final RequestQueue requests;
+    public final KopraService kopraService;
+    public final RpcServer rpcServer;
+
+    /** By default, responds at once with success. */
+    public volatile BiConsumer<Call, Consumer<Response>> callHandler =
+            (call, onResponse) -> onResponse.accept(createResponse(call).build());
+
+    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final IoThreads clientThreads = new IoThreads(1);
+    private final List<ManagedChannel> channels = new ArrayList<>();
+
+    public StubServer(String address, SslContext sslContext) throws IOException {
+        this.address = address;
+        loop = new EventLoop(Duration.ofMillis(1), failures::add);
+        requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
+        ShardMap shardMap = ShardMap.newBuilder().setVersion(SHARD_MAP_VERSION).build();
+        kopraService = new KopraService(loop, requests, () -> shardMap);
+        AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
+            @Override
+            public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {
+                responses.onNext(
+                        NodeStatus.newBuilder().setClusterId(CLUSTER_ID).build());
+                responses.onCompleted();
+            }
+        };
+        PeerService peer = new PeerService(loop, frames::add, () -> CLUSTER_ID, traffic);
+        rpcServer = new RpcServer(address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, peer));
+        loop.start(() -> Long.MAX_VALUE);
+    }
+
+    public static Response.Builder createResponse(Call call) {
+        return Response.newBuilder().setRequestId(call.getRequest().getRequestId());
+    }
+
+    public ManagedChannel openChannel(SslContext sslContext) {
+        ManagedChannel channel = Channels.createChannelBuilder(address, address, sslContext, clientThreads.getGroup())
+                .build();
+        channels.add(channel);
+        return channel;
+    }
+
+    /** Blocks the event loop until the returned latch is counted down. */
+    public CountDownLatch blockLoop() throws InterruptedException {
+        CountDownLatch blocked = new CountDownLatch(1);
+        CountDownLatch released = new CountDownLatch(1);
+        loop.submitEvent(Priority.CONTROL, () -> {
+            blocked.countDown();
+            var _ = Uninterruptibles.awaitUninterruptibly(released, Fixtures.TIMEOUT);
+        });
+        blocked.await();
+        return released;
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        channels.forEach(ManagedChannel::shutdownNow);
+        loop.stop();
+        rpcServer.stop();
+        ioThreads.close();
+        clientThreads.close();
+        Assertions.assertThat(failures).isEmpty();
+    }
+
+    private void handleCall(Call call, Consumer<Response> onResponse) {
+        calls.add(call);
+        callHandler.accept(call, onResponse);
+    }
+}

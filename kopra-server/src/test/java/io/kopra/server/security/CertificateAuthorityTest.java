@@ -1,0 +1,120 @@
+package io.kopra.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kopra.client.config.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CertificateAuthorityTest {
+    private static final Duration ONE_DAY = Duration.ofDays(1);
+    private static final List<String> HOSTS = List.of("127.0.0.1", "db.example");
+
+    @TempDir
+    private Path directory;
+
+    private CertificateAuthority authority;
+
+    @BeforeEach
+    void createAuthority() throws IOException {
+        authority = CertificateAuthority.create(directory, ONE_DAY);
+    }
+
+    @Test
+    void writesKeysThatOnlyTheOwnerCanRead() throws IOException {
+        TlsFiles files = authority.issueAdminCertificate("admin", ONE_DAY);
+
+        for (Path key : List.of(files.key(), directory.resolve("ca.key"))) {
+            assertThat(Files.getPosixFilePermissions(key)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "mail/", "a b+c%41?#/../é\u2603"})
+    void keepsTheGroupPrefixExactly(String prefix) throws Exception {
+        TlsFiles files = authority.issueClientCertificate("client", prefix, ONE_DAY);
+
+        assertThat(Identity.readFromCertificate(readCertificate(files)))
+                .isEqualTo(new Identity(Identity.Role.CLIENT, prefix));
+    }
+
+    @Test
+    void neverOverwritesAKey() throws IOException {
+        authority.issueAdminCertificate("admin", ONE_DAY);
+
+        assertThatThrownBy(() -> authority.issueAdminCertificate("admin", ONE_DAY))
+                .hasMessageContaining("already exists");
+        assertThatThrownBy(() -> authority.issueAdminCertificate("ca", ONE_DAY)).hasMessageContaining("already exists");
+        assertThatThrownBy(() -> CertificateAuthority.create(directory, ONE_DAY))
+                .hasMessageContaining("already exists");
+    }
+
+    @Test
+    void refusesANameThatIsAPath() {
+        assertThatThrownBy(() -> authority.issueAdminCertificate("../admin", ONE_DAY))
+                .hasMessageContaining("'../admin' does not match");
+    }
+
+    @Test
+    void renewsWithTheSameKeyAndNames() throws Exception {
+        TlsFiles files = authority.issueNodeCertificate("a1", HOSTS, ONE_DAY);
+        X509Certificate original = readCertificate(files);
+        NodeTls tls = new NodeTls(files);
+
+        CertificateAuthority.load(directory).renewCertificate("a1", Duration.ofDays(10));
+        CertificateAuthority.load(directory).renewCertificate("ca", Duration.ofDays(20));
+        tls.reloadFiles();
+
+        assertThat(readCertificate(files).getSubjectAlternativeNames())
+                .containsExactlyElementsOf(original.getSubjectAlternativeNames());
+        assertThat(tls.getExpiry()).isAfter(Instant.now().plus(Duration.ofDays(9)));
+    }
+
+    @Test
+    void keepsTheLoadedCertificateWhileItsFileIsInvalid() throws IOException {
+        TlsFiles files = authority.issueNodeCertificate("a1", HOSTS, ONE_DAY);
+        NodeTls tls = new NodeTls(files);
+        Instant expiry = tls.getExpiry();
+
+        Files.writeString(files.certificate(), "truncated");
+        tls.reloadFiles();
+
+        assertThat(tls.getExpiry()).isEqualTo(expiry);
+    }
+
+    @Test
+    void namesWhyANodeCertificateIsUnusable() throws IOException {
+        TlsFiles node = authority.issueNodeCertificate("a1", HOSTS, ONE_DAY);
+        TlsFiles admin = authority.issueAdminCertificate("admin", ONE_DAY);
+        TlsFiles expired = authority.issueNodeCertificate("a2", HOSTS, Duration.ofMinutes(-1));
+        TlsFiles foreign = CertificateAuthority.create(directory.resolve("other"), ONE_DAY)
+                .issueNodeCertificate("a1", HOSTS, ONE_DAY);
+
+        assertThatThrownBy(() -> new NodeTls(admin)).hasMessageContaining("has role ADMIN, expected NODE");
+        assertThatThrownBy(() -> new NodeTls(expired)).hasMessageContaining("it expired at");
+        assertThatThrownBy(() -> new NodeTls(new TlsFiles(foreign.ca(), node.certificate(), node.key())))
+                .hasMessageContaining(foreign.ca() + " does not verify it");
+        assertThatThrownBy(() -> new NodeTls(new TlsFiles(node.ca(), node.certificate(), admin.key())))
+                .hasMessageContaining("does not match the key");
+        assertThatThrownBy(() -> new NodeTls(new TlsFiles(node.ca(), node.certificate(), node.certificate())))
+                .hasMessageContaining("is not an unencrypted PKCS #8 key");
+        assertThatThrownBy(() -> new NodeTls(CertificateAuthority.getTlsFiles(directory, "absent")))
+                .hasMessageContaining("absent.crt does not exist");
+    }
+
+    private static X509Certificate readCertificate(TlsFiles files) throws IOException {
+        return PemFiles.readCertificates(files.certificate())[0];
+    }
+}

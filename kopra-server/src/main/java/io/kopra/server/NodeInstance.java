@@ -23,9 +23,7 @@ import io.kopra.server.transport.PeerService;
 import io.kopra.server.transport.TrafficCounters;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskStorage;
-import io.kopra.storage.StorageSettings;
 import io.kopra.storage.StorageStatistics;
-import io.kopra.storage.wal.WalSettings;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -77,7 +75,7 @@ final class NodeInstance {
         network = new PeerNetwork(loop, resources.getIoThreads(), dialer, traffic);
         storage = DiskStorage.open(
                 resources.getDataDirectory(),
-                createStorageSettings(config.storage()),
+                config.storage().createSettings(Runtime.getRuntime().maxMemory()),
                 callback -> loop.submitEvent(Priority.STORAGE, callback),
                 stoppingHandler);
         try {
@@ -200,10 +198,5 @@ final class NodeInstance {
                 config.protocol().timing(),
                 NodeSettings.Capacity.computeForHeap(Runtime.getRuntime().maxMemory()),
                 config.protocol().readPolicy());
-    }
-
-    private static StorageSettings createStorageSettings(NodeConfig.StorageConfig config) {
-        return new StorageSettings(
-                config.memoryBytes(), config.diskReserveBytes(), config.usesDirectIo(), WalSettings.DEFAULT);
     }
 }

@@ -5,6 +5,8 @@ import io.kopra.client.config.Addresses;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.core.NodeSettings.ReadPolicy;
 import io.kopra.core.NodeSettings.Timing;
+import io.kopra.storage.StorageSettings;
+import io.kopra.storage.wal.WalSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,8 +38,17 @@ public record NodeConfig(
             @Nullable String metricsAddress,
             int ioThreadCount) {}
 
-    /** {@code memoryBytes} bounds the store's caches and write buffers, which are outside the heap. */
-    public record StorageConfig(Path dataDirectory, long memoryBytes, long diskReserveBytes, boolean usesDirectIo) {}
+    /**
+     * The node's disk and native memory.
+     *
+     * @param memoryBytes bounds the store's caches and write buffers; 0 for two thirds of the heap's limit
+     */
+    public record StorageConfig(Path dataDirectory, long memoryBytes, long diskReserveBytes, boolean usesDirectIo) {
+        public StorageSettings createSettings(long heapBytes) {
+            long limitBytes = memoryBytes == 0 ? Math.clamp(heapBytes / 3 * 2, 32L << 20, 16L << 30) : memoryBytes;
+            return new StorageSettings(limitBytes, diskReserveBytes, usesDirectIo, WalSettings.DEFAULT);
+        }
+    }
 
     /** {@code iterationInterval} is the time between event loop iterations under load. */
     public record ProtocolConfig(Timing timing, ReadPolicy readPolicy, Duration iterationInterval) {}
@@ -82,9 +93,9 @@ public record NodeConfig(
         private Map<String, String> dialAddresses = Map.of();
         private @Nullable String metricsAddress;
         private int ioThreadCount = 1;
-        private long storageMemoryBytes = 256L << 20;
-        private long diskReserveBytes = 1L << 30;
-        private boolean usesDirectIo = true;
+        private long storageMemoryBytes;
+        private long diskReserveBytes = StorageSettings.DEFAULT.diskReserveBytes();
+        private boolean usesDirectIo = StorageSettings.DEFAULT.usesDirectIo();
         private List<Path> procedureJars = List.of();
         private Timing timing = Timing.DEFAULT;
         private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;

@@ -42,9 +42,10 @@ public final class NodeTls {
     /** Throws if a file is missing or the certificate is not a valid node certificate of the authority. */
     public NodeTls(TlsFiles files) throws IOException {
         this.files = files;
-        loadFilesIfChanged();
+        // Built before any authority is loaded: a context names to clients, for good, those that it finds.
         serverContext = buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE));
         clientContext = buildContext(SslContextBuilder.forClient().keyManager(keyManager));
+        loadFilesIfChanged();
     }
 
     public SslContext getServerContext() {

@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.InitializeResponse;
 import io.kopra.api.proto.ListGroupsRequest;
@@ -83,7 +84,10 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
                     responses.onCompleted();
                 });
             } catch (KopraException e) {
-                sendError(responses, Status.INVALID_ARGUMENT, e.getMessage());
+                sendError(
+                        responses,
+                        e.getCode() == ErrorCode.UNAVAILABLE ? Status.UNAVAILABLE : Status.INVALID_ARGUMENT,
+                        e.getError().getMessage());
             }
         });
     }

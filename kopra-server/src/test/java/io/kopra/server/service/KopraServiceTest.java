@@ -19,6 +19,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
@@ -31,7 +32,6 @@ import io.kopra.api.proto.Writes;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.loop.Priority;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,10 +54,12 @@ class KopraServiceTest {
     private KopraGrpc.KopraBlockingV2Stub stub;
 
     @BeforeEach
-    void startServer() throws IOException {
+    void startServer() throws Exception {
         server = new StubServer(Fixtures.findFreeAddress(), null);
         channel = server.openChannel(null);
         stub = KopraGrpc.newBlockingV2Stub(channel);
+        // A blocking stream on a channel that is still connecting starts only when it is read.
+        stub.getShardMap(GetShardMapRequest.getDefaultInstance());
     }
 
     @AfterEach
@@ -210,7 +212,8 @@ class KopraServiceTest {
                 StubServer.createResponse(call).setResult(ONE_MIB).build());
         var stream = stub.watch(createWatch(0));
 
-        Thread.sleep(500);
+        waitUntil("the window is full", () -> server.calls.size() >= 16);
+        Thread.sleep(100);
 
         // The client's HTTP/2 window holds 16 responses.
         assertThat(server.calls.size()).isLessThan(20);

@@ -85,7 +85,7 @@ class PeerNetworkTest {
 
         waitUntil("frames are dropped after the window is full", () -> {
             sendFrame(Lane.BULK, frame);
-            return getTotal(sender, "sent_frames") > 16 && getTotal(sender, "dropped_frames") > 50;
+            return getTotal(sender, "sent_frames") >= 16 && getTotal(sender, "dropped_frames") > 50;
         });
 
         assertThat(getTotal(receiver, "received_frame_bytes")).isLessThan(2 * PeerService.MAX_QUEUED_BYTES_PER_STREAM);

@@ -1,0 +1,97 @@
+package io.kopra.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Procedure;
+import io.kopra.api.Transaction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProceduresTest {
+    @TempDir
+    private Path directory;
+
+    public static class Echo implements Procedure {
+        @Override
+        public String getName() {
+            return "echo";
+        }
+
+        @Override
+        public ByteString execute(Transaction transaction, ByteString argument) {
+            return argument;
+        }
+    }
+
+    public static final class SecondEcho extends Echo {}
+
+    @Test
+    void loadsTheProceduresThatAJarNames() throws IOException {
+        assertThat(Procedures.loadProcedures(List.of(writeJar(directory, Echo.class.getName()))))
+                .containsKey("echo");
+    }
+
+    @Test
+    void refusesTwoProceduresWithOneName() throws IOException {
+        List<Path> jars =
+                List.of(writeJar(directory, Echo.class.getName()), writeJar(directory, SecondEcho.class.getName()));
+
+        assertThatThrownBy(() -> Procedures.loadProcedures(jars))
+                .hasMessageContainingAll("Two procedures are named 'echo'", SecondEcho.class.getName());
+    }
+
+    @Test
+    void namesAMissingJarOrClass() throws IOException {
+        List<Path> jars = List.of(writeJar(directory, "example.Absent"));
+
+        assertThatThrownBy(() -> Procedures.loadProcedures(jars)).hasMessageContaining("example.Absent");
+        assertThatThrownBy(() -> Procedures.loadProcedures(List.of(directory.resolve("absent.jar"))))
+                .hasMessageContainingAll("Cannot read the procedure jar", "absent.jar");
+    }
+
+    @Test
+    void refusesCallsWhileTooManyHaveNotReturned() throws InterruptedException {
+        CountDownLatch started = new CountDownLatch(Procedures.MAX_CONCURRENT_CALLS);
+        CountDownLatch released = new CountDownLatch(1);
+        Procedure procedure = new Procedures.LimitedProcedure(new Echo() {
+            @Override
+            public ByteString execute(Transaction transaction, ByteString argument) {
+                started.countDown();
+                Uninterruptibles.awaitUninterruptibly(released);
+                return argument;
+            }
+        });
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < Procedures.MAX_CONCURRENT_CALLS; index++) {
+                executor.execute(() -> procedure.execute(null, ByteString.EMPTY));
+            }
+            started.await();
+            assertThatThrownBy(() -> procedure.execute(null, ByteString.EMPTY))
+                    .hasMessageContaining("have not returned");
+            released.countDown();
+        }
+        assertThat(procedure.execute(null, ByteString.EMPTY)).isEmpty();
+    }
+
+    static Path writeJar(Path directory, String className) throws IOException {
+        Path jar = directory.resolve(className + ".jar");
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+            output.putNextEntry(new JarEntry("META-INF/services/" + Procedure.class.getName()));
+            output.write(className.getBytes(UTF_8));
+        }
+        return jar;
+    }
+}

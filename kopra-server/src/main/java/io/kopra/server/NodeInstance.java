@@ -25,8 +25,10 @@ import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskStorage;
 import io.kopra.storage.StorageStatistics;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -45,6 +47,7 @@ final class NodeInstance {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
     private final NodeResources resources;
+    private final Consumer<Throwable> failureHandler;
     private final NodeMonitor monitor;
     private final TrafficCounters traffic = new TrafficCounters();
     private final EventLoop loop;
@@ -63,12 +66,9 @@ final class NodeInstance {
      */
     NodeInstance(NodeConfig config, NodeResources resources, Consumer<Throwable> failureHandler) throws IOException {
         this.resources = resources;
+        this.failureHandler = failureHandler;
         monitor = resources.getMonitor();
         loop = new EventLoop(config.protocol().iterationInterval(), failureHandler);
-        Consumer<Throwable> stoppingHandler = failure -> {
-            loop.requestStop();
-            failureHandler.accept(failure);
-        };
         NodeTls tls = resources.getTls();
         PeerDialer dialer = new PeerDialer(
                 tls == null ? null : tls.getClientContext(), config.network().dialAddresses());
@@ -77,11 +77,11 @@ final class NodeInstance {
                 resources.getDataDirectory(),
                 config.storage().createSettings(Runtime.getRuntime().maxMemory()),
                 callback -> loop.submitEvent(Priority.STORAGE, callback),
-                stoppingHandler);
+                this::reportFailure);
         try {
-            node = new Node(createNodeSettings(config), createEnvironment(stoppingHandler), resources.getProcedures());
-            checkDataOwner(config);
+            node = recoverNode(config);
             publishShardMap();
+            checkAddress(config);
             requests = new RequestQueue(loop, node::submitCall, resources.getRequestMetrics());
             rpcServer = new RpcServer(
                     config.network().listenAddress(),
@@ -118,14 +118,23 @@ final class NodeInstance {
         monitor.publishStatus(NodeStatus.getDefaultInstance());
     }
 
-    private Environment createEnvironment(Consumer<Throwable> failureHandler) {
+    void reportDataLoss(String reason) {
+        reportFailure(new DataDamageException(reason));
+    }
+
+    private void reportFailure(Throwable failure) {
+        loop.requestStop();
+        failureHandler.accept(failure);
+    }
+
+    private Environment createEnvironment() {
         return new Environment(
                 SystemClock.INSTANCE,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 storage,
                 network,
                 loop.getWorkers(),
-                reason -> failureHandler.accept(new DataDamageException(reason)));
+                this::reportDataLoss);
     }
 
     private RpcServer.Services createServices() {
@@ -136,24 +145,29 @@ final class NodeInstance {
                         loop, node::receiveFrame, () -> monitor.getShardMap().getClusterId(), traffic));
     }
 
-    /** A node that ran on another node's directory would cast that node's votes a second time. */
-    private void checkDataOwner(NodeConfig config) throws IOException {
-        ShardMap shardMap = Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance());
-        int memberId = node.getStatus().getMemberId();
-        for (Member member : shardMap.getMembersList()) {
-            if (member.getMemberId() == memberId
-                    && !(member.getNodeName().equals(config.nodeName())
-                            && member.getAddress().equals(config.network().address()))) {
-                throw new IOException(
-                        "The data directory %s belongs to node %s at %s of cluster %s, not to node %s at %s"
-                                .formatted(
-                                        config.storage().dataDirectory(),
-                                        member.getNodeName(),
-                                        member.getAddress(),
-                                        shardMap.getClusterId(),
-                                        config.nodeName(),
-                                        config.network().address()));
-            }
+    private Node recoverNode(NodeConfig config) throws IOException {
+        try {
+            return new Node(createNodeSettings(config), createEnvironment(), resources.getProcedures());
+        } catch (IllegalStateException | UncheckedIOException e) {
+            throw new IOException("Cannot start from " + config.storage().dataDirectory() + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Node names repeat between clusters, so the address is what reveals the directory of another cluster. */
+    private void checkAddress(NodeConfig config) throws IOException {
+        ShardMap shardMap = monitor.getShardMap();
+        List<String> addresses = shardMap.getMembersList().stream()
+                .filter(member -> member.getNodeName().equals(config.nodeName()))
+                .map(Member::getAddress)
+                .toList();
+        if (!addresses.isEmpty() && !addresses.contains(config.network().address())) {
+            throw new IOException("The data directory %s belongs to cluster %s, where node %s has address %s, not %s"
+                    .formatted(
+                            config.storage().dataDirectory(),
+                            shardMap.getClusterId(),
+                            config.nodeName(),
+                            addresses.getLast(),
+                            config.network().address()));
         }
     }
 

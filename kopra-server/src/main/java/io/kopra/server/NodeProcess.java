@@ -25,6 +25,7 @@ public final class NodeProcess {
         NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
+        LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());
         server.awaitTermination();
     }
 

@@ -37,8 +37,7 @@ public final class NodeServer implements AutoCloseable {
     private NodeServer(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
         this.config = config;
         this.fatalErrorHandler = fatalErrorHandler;
-        resources =
-                new NodeResources(config, () -> Optional.ofNullable(instance).map(NodeInstance::getStorageStatistics));
+        resources = new NodeResources(config, () -> findInstance().map(NodeInstance::getStorageStatistics));
     }
 
     /**
@@ -92,6 +91,11 @@ public final class NodeServer implements AutoCloseable {
         } finally {
             terminated.countDown();
         }
+    }
+
+    /** Returns nothing while an instance starts or stops. */
+    Optional<NodeInstance> findInstance() {
+        return Optional.ofNullable(instance);
     }
 
     private synchronized void startInstance() throws IOException {

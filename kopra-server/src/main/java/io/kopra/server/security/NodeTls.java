@@ -56,7 +56,7 @@ public final class NodeTls {
         return clientContext;
     }
 
-    /** Returns when the node's certificate expires. */
+    /** Returns when the first of the node's and the authorities' certificates expires. */
     public Instant getExpiry() {
         return expiry;
     }
@@ -65,7 +65,7 @@ public final class NodeTls {
     public synchronized void reloadFiles() {
         try {
             if (loadFilesIfChanged()) {
-                LOGGER.info("Reloaded " + files.certificate() + ", which expires at " + expiry);
+                LOGGER.info("Reloaded the certificates, of which the first expires at " + expiry);
             }
             lastReloadError = null;
         } catch (IOException e) {
@@ -93,7 +93,10 @@ public final class NodeTls {
         }
         keyManager.updateIdentityCredentials(chain, key);
         loadedCertificates = certificates;
-        expiry = chain[0].getNotAfter().toInstant();
+        expiry = certificates.stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Instant::compareTo)
+                .orElseThrow();
         return true;
     }
 

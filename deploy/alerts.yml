@@ -1,0 +1,80 @@
+# Example Prometheus alert rules. They assume that nodes are scraped under the job name `kopra`.
+groups:
+  - name: kopra
+    rules:
+      - alert: KopraNodeDown
+        expr: up{job="kopra"} == 0 or kopra_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves no requests. `kopra status` shows the remaining fault tolerance."
+
+      - alert: KopraNoMajority
+        expr: rate(kopra_request_errors_total{code="NO_MAJORITY"}[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because it cannot reach a majority of sites."
+
+      - alert: KopraPeerUnreachable
+        expr: kopra_peer_suspected == 1 or kopra_peer_relayed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no working direct link to {{ $labels.peer }} in site {{ $labels.site }}."
+
+      - alert: KopraOverloaded
+        expr: rate(kopra_request_errors_total{code="OVERLOADED"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because a queue is full."
+
+      - alert: KopraSlowCommits
+        expr: >
+          histogram_quantile(0.99, sum by (instance, le)
+          (rate(kopra_request_duration_seconds_bucket{operation="commit"}[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 commit latency of {{ $labels.instance }} is above 250 ms."
+
+      - alert: KopraWalStalled
+        expr: kopra_wal_stalled == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not complete syncs."
+
+      - alert: KopraDiskFillsUp
+        expr: predict_linear(kopra_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+
+      - alert: KopraDiskFull
+        expr: kopra_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The free space of {{ $labels.instance }} is below its reserve, and it refuses new data."
+
+      - alert: KopraCatchUpStalled
+        expr: min_over_time(kopra_lagging_groups[15m]) > 0 and deriv(kopra_lagging_groups[15m]) >= 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The number of lagging groups on {{ $labels.instance }} is not falling."
+
+      - alert: KopraQueueDelay
+        expr: kopra_oldest_message_age_seconds > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A queued message on {{ $labels.instance }} is more than five minutes old."
+
+      - alert: KopraCertificateExpires
+        expr: kopra_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days."

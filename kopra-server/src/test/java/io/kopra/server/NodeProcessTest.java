@@ -1,0 +1,90 @@
+package io.kopra.server;
+
+import static io.kopra.server.Fixtures.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonParser;
+import io.kopra.server.config.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Scanner;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+    private Path logFile;
+    private Process process;
+
+    /** Runs a node beside a thread that throws when standard input has a line. */
+    static final class Main {
+        private Main() {}
+
+        public static void main(String[] arguments) throws Exception {
+            Thread.ofPlatform().name("failing-thread").start(() -> {
+                throw new AssertionError("first line\nsecond line " + new Scanner(System.in, UTF_8).nextLine());
+            });
+            NodeProcess.run(NodeConfig.load(Path.of(arguments[0])));
+        }
+    }
+
+    @BeforeEach
+    void startProcess(@TempDir Path directory) throws Exception {
+        Path configFile = directory.resolve("node.yaml");
+        NodeConfig.newBuilder("a1", Fixtures.findFreeAddress(), directory.resolve("data"))
+                .setStorageMemoryBytes(16 << 20)
+                .setUsesDirectIo(false)
+                .build()
+                .writeFile(configFile);
+        logFile = directory.resolve("node.log");
+        process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "--sun-misc-unsafe-memory-access=allow",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        configFile.toString())
+                .redirectError(logFile.toFile())
+                .start();
+        waitUntil("the node has started", () -> Files.readString(logFile).contains("The node has started"));
+    }
+
+    @AfterEach
+    void killProcess() throws InterruptedException {
+        process.destroyForcibly().waitFor();
+    }
+
+    @Test
+    void stopsCleanlyOnSigterm() throws Exception {
+        process.toHandle().destroy();
+
+        assertThat(process.waitFor(Fixtures.TIMEOUT)).isTrue();
+        assertThat(process.exitValue()).isZero();
+        assertThat(readMessages().getLast()).isEqualTo("The node has stopped");
+    }
+
+    @Test
+    void haltsWhenAThreadThrows() throws Exception {
+        process.getOutputStream().write('\n');
+        process.getOutputStream().flush();
+
+        assertThat(process.waitFor(Fixtures.TIMEOUT)).isTrue();
+        assertThat(process.exitValue()).isEqualTo(NodeProcess.FATAL_ERROR_STATUS);
+        assertThat(readMessages())
+                .anyMatch(message -> message.contains("failing-thread") && message.contains("first line\nsecond line"));
+    }
+
+    /** Fails unless every line of the log is one JSON record. */
+    private List<String> readMessages() throws Exception {
+        return Files.readAllLines(logFile).stream()
+                .map(line -> JsonParser.parseString(line)
+                        .getAsJsonObject()
+                        .get("message")
+                        .getAsString())
+                .toList();
+    }
+}

@@ -267,11 +267,14 @@ public final class Replicator {
     }
 
     private void settleEntries(Replica replica, Replication replication, long position) {
-        replication.settledPosition = position;
         Settled.Builder settled = Settled.newBuilder()
-                .setStablePosition(retention.computeStablePosition(replica, context.getVoters(replica)))
-                .setHeld(Ballots.createMark(replication.ballot, position))
-                .setHeldSites(replication.votes.getAcceptedSites(position));
+                .setStablePosition(retention.computeStablePosition(replica, context.getVoters(replica)));
+        // A resumed tally only assumes that every site has the position at which it started.
+        if (position > replication.settledPosition) {
+            settled.setHeld(Ballots.createMark(replication.ballot, position))
+                    .setHeldSites(replication.votes.getAcceptedSites(position));
+            replication.settledPosition = position;
+        }
         context.sendLazily(
                 replica,
                 SiteSets.ALL,

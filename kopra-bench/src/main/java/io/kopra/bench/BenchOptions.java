@@ -204,7 +204,8 @@ public final class BenchOptions {
     public int getLoadConcurrency(WorkloadKind workload) {
         return loadConcurrency != null
                 ? loadConcurrency
-                : Math.clamp(getGroupCount(workload) / generatorCount / 100, 1_000, 16_000);
+                : Math.clamp(getGroupCount(workload) / generatorCount / 100, 1_000, 16_000)
+                        / Math.clamp(medianMessageCount / 8, 1, 100);
     }
 
     public int getCutAfterSeconds() {

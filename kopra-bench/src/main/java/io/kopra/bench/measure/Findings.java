@@ -1,0 +1,63 @@
+package io.kopra.bench.measure;
+
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
+import io.kopra.bench.report.Verification;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Collects the results of a run's checks. Thread-safe. */
+public final class Findings {
+    private static final int MAX_PROBLEMS = 20;
+
+    private final LongAdder verifiedGroupCount = new LongAdder();
+    private final LongAdder checkedReadCount = new LongAdder();
+    private final LongAdder unknownOutcomeCount = new LongAdder();
+    private final List<String> problems = new ArrayList<>();
+    private long unreadableGroupCount;
+    private long violationCount;
+
+    public void countVerifiedGroup() {
+        verifiedGroupCount.increment();
+    }
+
+    public void countCheckedRead() {
+        checkedReadCount.increment();
+    }
+
+    public void countUnknownOutcome() {
+        unknownOutcomeCount.increment();
+    }
+
+    @FormatMethod
+    public synchronized void reportViolation(String groupId, @FormatString String format, Object... arguments) {
+        violationCount++;
+        addProblem(groupId + ": " + format.formatted(arguments));
+    }
+
+    public synchronized void reportUnreadableGroup(String groupId, RuntimeException cause) {
+        unreadableGroupCount++;
+        addProblem(groupId + ": cannot read the final state: " + cause.getMessage());
+    }
+
+    public synchronized long getUnreadableGroupCount() {
+        return unreadableGroupCount;
+    }
+
+    public synchronized Verification createVerification() {
+        return new Verification(
+                verifiedGroupCount.sum(),
+                unreadableGroupCount,
+                checkedReadCount.sum(),
+                unknownOutcomeCount.sum(),
+                violationCount,
+                List.copyOf(problems));
+    }
+
+    private void addProblem(String problem) {
+        if (problems.size() < MAX_PROBLEMS) {
+            problems.add(problem);
+        }
+    }
+}

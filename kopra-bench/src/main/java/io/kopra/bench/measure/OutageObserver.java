@@ -1,0 +1,96 @@
+package io.kopra.bench.measure;
+
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.bench.report.LatencyCounter;
+import io.kopra.bench.report.LatencyCounter.Outcome;
+import io.kopra.bench.report.OutageReport;
+import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the stall and the catch-up of one site's outage. The filter is thread-safe; one thread calls the rest. */
+public final class OutageObserver implements Recorder.Filter {
+    private final int site;
+    private final String siteName;
+    private final int siteNodeCount;
+    private final Recorder recorder;
+    private final LongAccumulator siteStallMicros = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator otherStallMicros = new LongAccumulator(Math::max, 0);
+    private final LatencyCounter isolatedTraffic = new LatencyCounter();
+    private final LatencyCounter catchUpTraffic = new LatencyCounter();
+    private volatile @Nullable Long cutNanos;
+    private volatile @Nullable Long healNanos;
+    private @Nullable Long caughtUpNanos;
+    private long peakLaggingGroupCount;
+
+    public OutageObserver(int site, String siteName, int siteNodeCount, Recorder recorder) {
+        this.site = site;
+        this.siteName = siteName;
+        this.siteNodeCount = siteNodeCount;
+        this.recorder = recorder;
+    }
+
+    /** Records the first cut and the first heal after it. */
+    public void observeSite(boolean isCut, long nowNanos) {
+        if (isCut && cutNanos == null) {
+            cutNanos = nowNanos;
+        } else if (!isCut && cutNanos != null && healNanos == null) {
+            healNanos = nowNanos;
+        }
+    }
+
+    /** Drains the traffic of the past second if the site is catching up, and checks whether it has finished. */
+    public void observeSecond(LatencyCounter traffic, ClusterSnapshot snapshot) {
+        Long healTime = healNanos;
+        if (healTime == null || caughtUpNanos != null) {
+            return;
+        }
+        traffic.drainTo(catchUpTraffic);
+        List<NodeStatus> statuses = snapshot.getSiteStatuses(siteName);
+        long laggingGroupCount =
+                statuses.stream().mapToLong(NodeStatus::getLaggingGroupCount).sum();
+        peakLaggingGroupCount = Math.max(peakLaggingGroupCount, laggingGroupCount);
+        if (snapshot.pollNanos() - healTime > 0
+                && statuses.size() >= siteNodeCount
+                && statuses.stream().allMatch(ClusterSnapshot::knowsLaggingGroups)
+                && laggingGroupCount == 0) {
+            caughtUpNanos = snapshot.pollNanos();
+        }
+    }
+
+    /** Sets apart the transactions that were sent to the site and overlapped its cut. */
+    @Override
+    public boolean acceptTransaction(Arrival arrival, Outcome outcome, long latencyMicros) {
+        Long healTime = healNanos;
+        if (cutNanos == null || (healTime != null && arrival.arrivalNanos() - healTime > 0)) {
+            return true;
+        }
+        if (arrival.clientSite() == site) {
+            synchronized (isolatedTraffic) {
+                isolatedTraffic.recordTransaction(outcome, latencyMicros, false);
+            }
+            return false;
+        }
+        (arrival.homeSite() == site ? siteStallMicros : otherStallMicros).accumulate(latencyMicros);
+        return true;
+    }
+
+    public OutageReport createReport(long measuredStartNanos) {
+        synchronized (isolatedTraffic) {
+            return new OutageReport(
+                    siteName,
+                    computeSeconds(measuredStartNanos, cutNanos),
+                    computeSeconds(measuredStartNanos, healNanos),
+                    siteStallMicros.get() / 1e6,
+                    otherStallMicros.get() / 1e6,
+                    peakLaggingGroupCount,
+                    computeSeconds(healNanos, caughtUpNanos),
+                    recorder.createSummary(catchUpTraffic),
+                    recorder.createSummary(isolatedTraffic));
+        }
+    }
+
+    private static @Nullable Double computeSeconds(@Nullable Long startNanos, @Nullable Long endNanos) {
+        return startNanos == null || endNanos == null ? null : Math.round((endNanos - startNanos) / 1e6) / 1e3;
+    }
+}

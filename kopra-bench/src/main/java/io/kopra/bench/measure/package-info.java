@@ -1,0 +1,2 @@
+/** Latency budgets, and the recording of outcomes, CPU time and violations. */
+package io.kopra.bench.measure;

@@ -1,0 +1,121 @@
+package io.kopra.bench.workload;
+
+import static io.kopra.bench.workload.GroupLedger.Field.POSITION;
+import static io.kopra.bench.workload.GroupLedger.Field.SEQUENCE;
+
+import io.kopra.bench.measure.Arrival;
+import io.kopra.bench.measure.BudgetClass;
+import io.kopra.bench.measure.Operation;
+import io.kopra.mail.MailClient;
+import io.kopra.mail.MailClient.ChangeList;
+import io.kopra.mail.MailClient.ReadResult;
+import io.kopra.mail.Mailbox;
+import io.kopra.mail.proto.Account;
+import io.kopra.mail.proto.MessageSummary;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One thread's source of the reads of {@code mail}. */
+final class MailReads {
+    private static final double REMOTE_FRACTION = 0.05;
+    private static final int MAX_CHANGE_COUNT = 10;
+    private static final int PAGE_MESSAGE_COUNT = 50;
+
+    private final GroupSet groups;
+    private final Traffic traffic;
+    private final GroupLedger ledger;
+    private final RandomGenerator random;
+
+    MailReads(RunContext context, GroupLedger ledger, RandomGenerator random) {
+        this.groups = context.groups();
+        this.traffic = context.traffic();
+        this.ledger = ledger;
+        this.random = random;
+    }
+
+    void startRead(int group, long arrivalNanos) {
+        int percentile = random.nextInt(100);
+        Operation operation = percentile < 50
+                ? Operation.FOLDER_COUNTS
+                : percentile < 85 ? Operation.CHANGES_SINCE : Operation.LIST_PAGE;
+        int home = groups.getHome(group);
+        int leader = traffic.getLeader(home);
+        int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
+        boolean isLocal = site == leader && !ledger.hasLeaderChanged(group, leader - home);
+        Arrival arrival = traffic.beginArrival(
+                operation, arrivalNanos, site, home, isLocal ? BudgetClass.HOME_READ : BudgetClass.REMOTE_READ);
+
+        MailClient client = traffic.getSites().getMailClient(site);
+        String groupId = groups.formatId(group);
+        ReadCheck check = new ReadCheck(group, groupId);
+        switch (operation) {
+            case FOLDER_COUNTS -> traffic.trackRead(arrival, groupId, client.readAccount(groupId), check::checkAccount);
+            case CHANGES_SINCE -> {
+                long afterSequence = Math.max(0, check.minSequence - random.nextInt(1, MAX_CHANGE_COUNT + 1));
+                traffic.trackRead(
+                        arrival,
+                        groupId,
+                        client.readChanges(groupId, afterSequence, MAX_CHANGE_COUNT),
+                        result -> check.checkChanges(result, afterSequence));
+            }
+            default ->
+                traffic.trackRead(
+                        arrival,
+                        groupId,
+                        client.listMessages(groupId, Mailbox.INBOX, Long.MAX_VALUE, PAGE_MESSAGE_COUNT),
+                        check::checkPage);
+        }
+    }
+
+    /** Compares a read with what the group had answered, to any site, before the read began. */
+    private final class ReadCheck {
+        private final int group;
+        private final String groupId;
+        private final int minPosition;
+        private final int minSequence;
+
+        ReadCheck(int group, String groupId) {
+            this.group = group;
+            this.groupId = groupId;
+            this.minPosition = ledger.getValue(group, POSITION);
+            this.minSequence = ledger.getValue(group, SEQUENCE);
+        }
+
+        void checkAccount(ReadResult<Account> result) {
+            checkPosition(result.position());
+            checkSequence(result.value().getChangeCount());
+        }
+
+        void checkChanges(ReadResult<ChangeList> result, long afterSequence) {
+            checkPosition(result.position());
+            checkSequence(result.value().latestSequence());
+            traffic.checkNotStale(
+                    groupId,
+                    "the last listed change",
+                    afterSequence + result.value().changes().size(),
+                    Math.min(minSequence, afterSequence + 1));
+        }
+
+        void checkPage(ReadResult<List<MessageSummary>> result) {
+            checkPosition(result.position());
+            long previousUid = Long.MAX_VALUE;
+            for (MessageSummary summary : result.value()) {
+                if (summary.getUid() >= previousUid) {
+                    traffic.getFindings()
+                            .reportViolation(groupId, "a page lists UID %d after %d", summary.getUid(), previousUid);
+                }
+                previousUid = summary.getUid();
+            }
+        }
+
+        private void checkPosition(long position) {
+            traffic.checkNotStale(groupId, "the position", position, minPosition);
+            ledger.raiseValue(group, POSITION, position);
+        }
+
+        private void checkSequence(long sequence) {
+            traffic.checkNotStale(groupId, "the change count", sequence, minSequence);
+            ledger.raiseValue(group, SEQUENCE, sequence);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.kopra.bench.workload;
+
+import static io.kopra.bench.workload.GroupLedger.Field.BASE_SEQUENCE;
+import static io.kopra.bench.workload.GroupLedger.Field.DELETED_UID;
+import static io.kopra.bench.workload.GroupLedger.Field.DELIVERY_COUNT;
+import static io.kopra.bench.workload.GroupLedger.Field.LAST_UID;
+import static io.kopra.bench.workload.GroupLedger.Field.POSITION;
+import static io.kopra.bench.workload.GroupLedger.Field.SEQUENCE;
+
+import io.kopra.api.KopraException;
+import io.kopra.client.TransactionResult;
+import io.kopra.mail.Actions;
+import io.kopra.mail.MailClient;
+import io.kopra.mail.proto.Account;
+import io.kopra.mail.proto.Change;
+import io.kopra.mail.proto.FolderCounts;
+import io.kopra.mail.proto.MailBatch;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** The main job: preloaded mailboxes, and four current reads for each write. */
+final class MailWorkload implements Workload {
+    private static final double WRITE_FRACTION = 0.2;
+    private static final double LOG_SIZE_DEVIATION = 0.6;
+    private static final int MIN_BUSY_MESSAGE_COUNT = 50;
+    private static final int MAX_MESSAGES_PER_IMPORT = 256;
+
+    private final RunContext context;
+    private final GroupSet groups;
+    private final GroupLedger ledger;
+
+    MailWorkload(RunContext context) {
+        this.context = context;
+        this.groups = context.groups();
+        this.ledger = new GroupLedger(groups.count());
+    }
+
+    @Override
+    public void loadGroups() throws InterruptedException {
+        context.sweeper().loadGroups(groups.count(), group -> {
+            MailClient client =
+                    new MailClient(context.getSites().getClient(groups.getHome(group)), GroupSweeper.TIMEOUT);
+            if (context.options().reusesGroups) {
+                readMailbox(client, group);
+            } else {
+                context.applyPlacement(groups.formatId(group), groups.getHome(group));
+                loadMailbox(client, group);
+            }
+        });
+    }
+
+    @Override
+    public LongConsumer createSource(RandomGenerator random, double ratePerSecond) {
+        BurstyChooser chooser = new BurstyChooser(groups, random, ratePerSecond);
+        MailWrites writes = new MailWrites(context, ledger, random);
+        MailReads reads = new MailReads(context, ledger, random);
+        return arrivalNanos -> {
+            if (random.nextDouble() < WRITE_FRACTION) {
+                writes.startWrite(chooser.chooseGroup(), arrivalNanos);
+            } else {
+                reads.startRead(chooser.chooseGroup(), arrivalNanos);
+            }
+        };
+    }
+
+    @Override
+    public void verifyGroups() throws InterruptedException {
+        context.sweeper().verifyGroups(groups::formatId, new MailVerifier(context, ledger)::verifyMailbox);
+    }
+
+    static int drawMessageCount(int medianCount, boolean isBusy, RandomGenerator random) {
+        long messageCount = Math.round(medianCount * Math.exp(LOG_SIZE_DEVIATION * random.nextGaussian()));
+        return (int) Math.max(isBusy ? MIN_BUSY_MESSAGE_COUNT : 1, messageCount);
+    }
+
+    private void loadMailbox(MailClient client, int group) {
+        RandomGenerator random = groups.createRandom(context.options().seed, group);
+        int messageCount = drawMessageCount(context.options().medianMessageCount, groups.isBusy(group), random);
+        for (int loadedCount = 0; loadedCount < messageCount; ) {
+            MailBatch.Builder batch = MailBatch.newBuilder();
+            for (; loadedCount < messageCount && batch.getMailsCount() < MAX_MESSAGES_PER_IMPORT; loadedCount++) {
+                batch.addMails(Payloads.createMail(random.nextLong()));
+            }
+            TransactionResult<Change> result = client.runAction(
+                            groups.formatId(group), Actions.IMPORT_MESSAGES, batch.build())
+                    .join();
+            ledger.raiseValue(
+                    group, POSITION, result.outcome().requireCommitted().position());
+            if (Objects.requireNonNull(result.value()).getSequence() != loadedCount) {
+                throw RunContext.createExistingGroupException(groups.formatId(group));
+            }
+        }
+        ledger.raiseValue(group, SEQUENCE, messageCount);
+        ledger.raiseValue(group, LAST_UID, messageCount);
+        ledger.raiseValue(group, DELIVERY_COUNT, messageCount);
+    }
+
+    private void readMailbox(MailClient client, int group) {
+        Account account = awaitRead(client.readAccount(groups.formatId(group))).value();
+        if (account.getChangeCount() == 0) {
+            throw RunContext.createMissingGroupException(groups.formatId(group));
+        }
+        long messageCount = account.getFoldersList().stream()
+                .mapToLong(FolderCounts::getMessageCount)
+                .sum();
+        ledger.raiseValue(group, SEQUENCE, account.getChangeCount());
+        ledger.raiseValue(group, BASE_SEQUENCE, account.getChangeCount());
+        ledger.raiseValue(group, LAST_UID, account.getLastUid());
+        // The traffic deletes the oldest message, so the rest are the highest UIDs unless a delete has failed.
+        ledger.raiseValue(group, DELETED_UID, account.getLastUid() - messageCount);
+    }
+
+    private static <T> T awaitRead(CompletableFuture<T> read) {
+        try {
+            return read.join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof KopraException cause ? cause : exception;
+        }
+    }
+}

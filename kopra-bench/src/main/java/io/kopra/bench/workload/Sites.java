@@ -1,0 +1,59 @@
+package io.kopra.bench.workload;
+
+import io.kopra.client.AsyncKopraClient;
+import io.kopra.client.ClientConfig;
+import io.kopra.client.KopraClient;
+import io.kopra.mail.MailClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** One client with default options for each site, by site index. */
+public final class Sites implements AutoCloseable {
+    private final List<String> names;
+    private final List<KopraClient> clients;
+    private final List<MailClient> mailClients;
+    private final ExecutorService transactionThreads = Executors.newVirtualThreadPerTaskExecutor();
+
+    public Sites(ClientConfig config, List<String> names, Duration timeout) {
+        this.names = names;
+        this.clients = names.stream()
+                .map(name -> new KopraClient(config.withSite(name)))
+                .toList();
+        this.mailClients = clients.stream()
+                .map(client -> new MailClient(client.getAsyncClient(), timeout))
+                .toList();
+    }
+
+    public List<String> getNames() {
+        return names;
+    }
+
+    int getCount() {
+        return names.size();
+    }
+
+    KopraClient getBlockingClient(int site) {
+        return clients.get(site);
+    }
+
+    AsyncKopraClient getClient(int site) {
+        return clients.get(site).getAsyncClient();
+    }
+
+    MailClient getMailClient(int site) {
+        return mailClients.get(site);
+    }
+
+    /** Returns the threads on which optimistic transactions run. */
+    ExecutorService getTransactionThreads() {
+        return transactionThreads;
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(KopraClient::close);
+        transactionThreads.close();
+    }
+}

@@ -1,0 +1,91 @@
+package io.kopra.mail;
+
+import static io.kopra.mail.AccountKeys.ACCOUNT_KEY;
+import static io.kopra.mail.AccountKeys.createChangePageKey;
+import static io.kopra.mail.Values.parseValue;
+
+import io.kopra.api.Transaction;
+import io.kopra.mail.proto.Account;
+import io.kopra.mail.proto.Change;
+import io.kopra.mail.proto.ChangePage;
+import io.kopra.mail.proto.FolderCounts;
+
+/**
+ * One transaction's update of the account row: the next UID, the folder counts and the end of the change log. Keeping
+ * them in one row makes the bookkeeping of an action one get and one put.
+ */
+final class AccountUpdate {
+    static final int CHANGES_PER_PAGE = 16;
+    static final int MAX_FOLDERS = 1_000;
+
+    private final Transaction transaction;
+    private final Account.Builder account;
+
+    AccountUpdate(Transaction transaction) {
+        this.transaction = transaction;
+        this.account = parseValue(Account.parser(), transaction.getValue(ACCOUNT_KEY)).toBuilder();
+    }
+
+    long allocateUid() {
+        account.setLastUid(account.getLastUid() + 1);
+        return account.getLastUid();
+    }
+
+    /** Adds a message to the counts of a folder if {@code delta} is 1, and removes it if it is -1. */
+    void countMessage(int folderId, int flags, int delta) {
+        int index = findOrAddFolder(folderId);
+        FolderCounts counts = addToCounts(account.getFolders(index), flags, delta);
+        if (counts.getMessageCount() == 0) {
+            account.removeFolders(index);
+        } else {
+            account.setFolders(index, counts);
+        }
+    }
+
+    static FolderCounts addToCounts(FolderCounts counts, int flags, int delta) {
+        return counts.toBuilder()
+                .setMessageCount(counts.getMessageCount() + delta)
+                .setUnreadCount(counts.getUnreadCount() + ((flags & Mailbox.FLAG_SEEN) == 0 ? delta : 0))
+                .build();
+    }
+
+    /** Numbers a change and appends it to the log. A full page moves to a row of its own. */
+    Change appendChange(Change.Builder unnumberedChange) {
+        long sequence = account.getChangeCount() + 1;
+        Change change = unnumberedChange.setSequence(sequence).build();
+        account.setChangeCount(sequence).addRecentChanges(change);
+        if (sequence % CHANGES_PER_PAGE == 0) {
+            ChangePage page = ChangePage.newBuilder()
+                    .addAllChanges(account.getRecentChangesList())
+                    .build();
+            transaction.putValue(createChangePageKey(sequence / CHANGES_PER_PAGE - 1), page.toByteString());
+            account.clearRecentChanges();
+        }
+        return change;
+    }
+
+    /** Appends the transaction's last change and writes the account row. */
+    Change finishWithChange(Change.Builder unnumberedChange) {
+        Change change = appendChange(unnumberedChange);
+        writeAccount();
+        return change;
+    }
+
+    void writeAccount() {
+        transaction.putValue(ACCOUNT_KEY, account.build().toByteString());
+    }
+
+    private int findOrAddFolder(int folderId) {
+        int folderCount = account.getFoldersCount();
+        for (int index = 0; index < folderCount; index++) {
+            if (account.getFolders(index).getFolderId() == folderId) {
+                return index;
+            }
+        }
+        if (folderCount == MAX_FOLDERS) {
+            throw new IllegalArgumentException("An account can have messages in at most " + MAX_FOLDERS + " folders");
+        }
+        account.addFolders(FolderCounts.newBuilder().setFolderId(folderId));
+        return folderCount;
+    }
+}

@@ -1,0 +1,187 @@
+package io.kopra.mail;
+
+import static io.kopra.mail.AccountKeys.ACCOUNT_KEY;
+import static io.kopra.mail.AccountUpdate.CHANGES_PER_PAGE;
+import static io.kopra.mail.Values.parseValue;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.client.AsyncKopraClient;
+import io.kopra.client.CommitOutcome;
+import io.kopra.client.TransactionResult;
+import io.kopra.mail.proto.Account;
+import io.kopra.mail.proto.Booking;
+import io.kopra.mail.proto.BookingResponse;
+import io.kopra.mail.proto.Change;
+import io.kopra.mail.proto.ChangePage;
+import io.kopra.mail.proto.Contact;
+import io.kopra.mail.proto.Event;
+import io.kopra.mail.proto.MessageSummary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of a mail front end. Each read is one current read, which the user's home site answers locally. Thread-safe.
+ *
+ * <pre>{@code
+ * MailClient mail = new MailClient(new AsyncKopraClient(config), Duration.ofSeconds(5));
+ * mail.runAction("alice", Actions.DELIVER_MESSAGE, message).join().outcome().requireCommitted();
+ * List<MessageSummary> page = mail.listMessages("alice", Mailbox.INBOX, Long.MAX_VALUE, 50).join().value();
+ * }</pre>
+ */
+public final class MailClient {
+    private final AsyncKopraClient client;
+    private final Duration timeout;
+
+    /** A value and the position of the group at which it was read. */
+    public record ReadResult<T>(long position, T value) {}
+
+    /** Consecutive changes. More follow if the last one is below {@code latestSequence}. */
+    public record ChangeList(List<Change> changes, long latestSequence) {}
+
+    public record ResponseCounts(long acceptedCount, long declinedCount) {}
+
+    public MailClient(AsyncKopraClient client, Duration timeout) {
+        this.client = client;
+        this.timeout = timeout;
+    }
+
+    /** Runs one of the {@link Actions} at most once. The result has a value if its outcome is committed. */
+    public <A extends Message, R extends Message> CompletableFuture<TransactionResult<R>> runAction(
+            String groupId, Action<A, R> action, A argument) {
+        return client.callProcedure(groupId, action.getName(), argument.toByteString(), timeout)
+                .thenApply(outcome -> parseOutcome(outcome, action::parseResult));
+    }
+
+    /** Like {@link Actions#BOOK_SLOTS}, on servers that do not have the procedures. */
+    public CompletableFuture<TransactionResult<BookingResponse>> bookConditionally(String calendarId, Booking booking) {
+        return client.commitConditionalWrite(calendarId, SharedCalendar.createConditionalBooking(booking), timeout)
+                .thenApply(outcome -> parseOutcome(outcome, SharedCalendar::parseConditionalResult));
+    }
+
+    /** Runs the function of {@link Actions#BOOK_SLOTS} on a thread of {@code executor}, again after each conflict. */
+    public CompletableFuture<TransactionResult<BookingResponse>> bookOptimistically(
+            String calendarId, Booking booking, Executor executor) {
+        return client.computeInTransaction(
+                calendarId, timeout, executor, transaction -> SharedCalendar.bookSlots(transaction, booking));
+    }
+
+    /** Reads the folder counts and the latest change sequence, with one get. */
+    public CompletableFuture<ReadResult<Account>> readAccount(String userId) {
+        return runQueries(
+                userId, results -> parseValue(Account.parser(), extractValue(results.get(0))), createGet(ACCOUNT_KEY));
+    }
+
+    /** Reads up to {@code limit} changes after {@code afterSequence}, with two gets. */
+    public CompletableFuture<ReadResult<ChangeList>> readChanges(String userId, long afterSequence, int limit) {
+        Key pageKey = AccountKeys.createChangePageKey(afterSequence / CHANGES_PER_PAGE);
+        return runQueries(
+                userId,
+                results -> {
+                    ChangePage page = parseValue(ChangePage.parser(), extractValue(results.get(0)));
+                    Account account = parseValue(Account.parser(), extractValue(results.get(1)));
+                    List<Change> changes = new ArrayList<>();
+                    appendConsecutive(changes, page.getChangesList(), afterSequence, limit);
+                    appendConsecutive(changes, account.getRecentChangesList(), afterSequence, limit);
+                    return new ChangeList(changes, account.getChangeCount());
+                },
+                createGet(pageKey),
+                createGet(ACCOUNT_KEY));
+    }
+
+    /** Lists up to {@code limit} messages of a folder with UIDs below {@code beforeUid}, newest first, with one scan. */
+    public CompletableFuture<ReadResult<List<MessageSummary>>> listMessages(
+            String userId, int folderId, long beforeUid, int limit) {
+        KeyRange range =
+                AccountKeys.createFolderKey(folderId).getRangeUntil(AccountKeys.createSummaryKey(folderId, beforeUid));
+        return scanValues(
+                userId, Scan.newBuilder().setRange(range).setLimit(limit).setIsReverse(true), MessageSummary.parser());
+    }
+
+    /** Reads the body of a message, which is empty if the message does not exist. */
+    public CompletableFuture<ReadResult<ByteString>> readBody(String userId, long uid) {
+        return runQueries(userId, results -> results.get(0).getValue(), createGet(AccountKeys.createBodyKey(uid)));
+    }
+
+    public CompletableFuture<ReadResult<List<Contact>>> listContacts(String userId, long firstContactId, int limit) {
+        KeyRange range =
+                AccountKeys.createContactKey(firstContactId).getRangeUntil(Key.fromElements(AccountKeys.CONTACTS + 1));
+        return scanValues(userId, Scan.newBuilder().setRange(range).setLimit(limit), Contact.parser());
+    }
+
+    public CompletableFuture<ReadResult<List<Event>>> listEvents(String userId, long firstEventId, int limit) {
+        KeyRange range =
+                AccountKeys.createEventKey(firstEventId).getRangeUntil(Key.fromElements(AccountKeys.EVENTS + 1));
+        return scanValues(userId, Scan.newBuilder().setRange(range).setLimit(limit), Event.parser());
+    }
+
+    public CompletableFuture<ReadResult<ResponseCounts>> readResponseCounts(String calendarId) {
+        return runQueries(
+                calendarId,
+                results -> new ResponseCounts(
+                        Counters.decodeCounter(extractValue(results.get(0))),
+                        Counters.decodeCounter(extractValue(results.get(1)))),
+                createGet(SharedCalendar.ACCEPTED_COUNT_KEY),
+                createGet(SharedCalendar.DECLINED_COUNT_KEY));
+    }
+
+    private static void appendConsecutive(
+            List<Change> changes, List<Change> candidates, long afterSequence, int limit) {
+        for (Change candidate : candidates) {
+            if (changes.size() < limit && candidate.getSequence() == afterSequence + changes.size() + 1) {
+                changes.add(candidate);
+            }
+        }
+    }
+
+    private <T> CompletableFuture<ReadResult<List<T>>> scanValues(String groupId, Scan.Builder scan, Parser<T> parser) {
+        return runQueries(
+                groupId,
+                results -> {
+                    List<T> values = new ArrayList<>();
+                    for (Row row : results.get(0).getRowsList()) {
+                        values.add(parseValue(parser, row.getValue()));
+                    }
+                    return values;
+                },
+                Query.newBuilder().setScan(scan).build());
+    }
+
+    /** Runs all queries in one request, at one position. */
+    private <T> CompletableFuture<ReadResult<T>> runQueries(
+            String groupId, Function<List<QueryResult>, T> parseResults, Query... queries) {
+        ReadRequest read =
+                ReadRequest.newBuilder().addAllQueries(List.of(queries)).build();
+        return client.executeRead(groupId, read, timeout)
+                .thenApply(response ->
+                        new ReadResult<>(response.getPosition(), parseResults.apply(response.getResultsList())));
+    }
+
+    private static Query createGet(Key key) {
+        return Query.newBuilder().setGet(key.bytes()).build();
+    }
+
+    private static @Nullable ByteString extractValue(QueryResult result) {
+        return result.hasValue() ? result.getValue() : null;
+    }
+
+    private static <R> TransactionResult<R> parseOutcome(CommitOutcome outcome, Function<ByteString, R> parseResult) {
+        return new TransactionResult<>(
+                outcome,
+                outcome instanceof CommitOutcome.Committed committed ? parseResult.apply(committed.result()) : null);
+    }
+}

@@ -1,0 +1,164 @@
+package io.kopra.mail;
+
+import static io.kopra.mail.AccountKeys.createBodyKey;
+import static io.kopra.mail.AccountKeys.createLocationKey;
+import static io.kopra.mail.AccountKeys.createSummaryKey;
+import static io.kopra.mail.Values.parseValue;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.ReadTransaction;
+import io.kopra.api.Transaction;
+import io.kopra.mail.proto.Change;
+import io.kopra.mail.proto.Change.Kind;
+import io.kopra.mail.proto.DeleteRequest;
+import io.kopra.mail.proto.Mail;
+import io.kopra.mail.proto.MailBatch;
+import io.kopra.mail.proto.MessageLocation;
+import io.kopra.mail.proto.MessageSummary;
+import io.kopra.mail.proto.MoveRequest;
+import io.kopra.mail.proto.SendRequest;
+import io.kopra.mail.proto.SetFlagsRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions on a user's messages. Each returns the change that it logged, or {@link #NO_CHANGE} if another device
+ * has already deleted the message.
+ */
+public final class Mailbox {
+    /** The standard folders. Any other id is a folder of the user's own. */
+    public static final int INBOX = 0;
+
+    public static final int SENT = 1;
+    public static final int ARCHIVE = 2;
+
+    public static final int FLAG_SEEN = 1;
+    public static final int FLAG_ANSWERED = 2;
+    public static final int FLAG_STARRED = 4;
+
+    public static final Change NO_CHANGE = Change.getDefaultInstance();
+
+    private Mailbox() {}
+
+    public static Change deliverMessage(Transaction transaction, Mail mail) {
+        AccountUpdate account = new AccountUpdate(transaction);
+        IndexEntry entry = addMessage(transaction, account, INBOX, 0, mail);
+        return account.finishWithChange(entry.describeChange(Kind.MESSAGE_DELIVERED));
+    }
+
+    /** Delivers all messages of {@code batch}, and returns the last change. */
+    public static Change importMessages(Transaction transaction, MailBatch batch) {
+        AccountUpdate account = new AccountUpdate(transaction);
+        Change lastChange = NO_CHANGE;
+        for (Mail mail : batch.getMailsList()) {
+            IndexEntry entry = addMessage(transaction, account, INBOX, 0, mail);
+            lastChange = account.appendChange(entry.describeChange(Kind.MESSAGE_DELIVERED));
+        }
+        account.writeAccount();
+        return lastChange;
+    }
+
+    /** Stores the sender's copy, and queues a delivery that each receiver applies exactly once. */
+    public static Change sendMessage(Transaction transaction, SendRequest request) {
+        transaction.enqueueMessage(
+                Actions.DELIVER_MESSAGE.createMessage(request.getReceiverIdsList(), request.getMail()));
+        AccountUpdate account = new AccountUpdate(transaction);
+        IndexEntry entry = addMessage(transaction, account, SENT, FLAG_SEEN, request.getMail());
+        return account.finishWithChange(entry.describeChange(Kind.MESSAGE_SENT));
+    }
+
+    /** Replaces the flags of a message. */
+    public static Change setFlags(Transaction transaction, SetFlagsRequest request) {
+        IndexEntry entry = findMessage(transaction, request.getUid());
+        if (entry == null) {
+            return NO_CHANGE;
+        }
+        AccountUpdate account = new AccountUpdate(transaction);
+        IndexEntry flagged = entry.withFlags(request.getFlags());
+        entry.removeFromFolder(transaction, account);
+        flagged.addToFolder(transaction, account);
+        return account.finishWithChange(flagged.describeChange(Kind.MESSAGE_FLAGGED));
+    }
+
+    public static Change moveMessage(Transaction transaction, MoveRequest request) {
+        IndexEntry entry = findMessage(transaction, request.getUid());
+        if (entry == null) {
+            return NO_CHANGE;
+        }
+        AccountUpdate account = new AccountUpdate(transaction);
+        IndexEntry moved = new IndexEntry(request.getFolderId(), entry.summary());
+        entry.removeFromFolder(transaction, account);
+        moved.addToFolder(transaction, account);
+        moved.writeLocation(transaction);
+        return account.finishWithChange(moved.describeChange(Kind.MESSAGE_MOVED));
+    }
+
+    public static Change deleteMessage(Transaction transaction, DeleteRequest request) {
+        long uid = request.getItemId();
+        IndexEntry entry = findMessage(transaction, uid);
+        if (entry == null) {
+            return NO_CHANGE;
+        }
+        AccountUpdate account = new AccountUpdate(transaction);
+        entry.removeFromFolder(transaction, account);
+        transaction.deleteRow(createLocationKey(uid));
+        transaction.deleteRow(createBodyKey(uid));
+        return account.finishWithChange(entry.describeChange(Kind.MESSAGE_DELETED));
+    }
+
+    private static IndexEntry addMessage(
+            Transaction transaction, AccountUpdate account, int folderId, int flags, Mail mail) {
+        long uid = account.allocateUid();
+        IndexEntry entry = new IndexEntry(
+                folderId,
+                MessageSummary.newBuilder()
+                        .setUid(uid)
+                        .setFlags(flags)
+                        .setEnvelope(mail.getEnvelope())
+                        .build());
+        transaction.putValue(createBodyKey(uid), mail.getBody());
+        entry.addToFolder(transaction, account);
+        entry.writeLocation(transaction);
+        return entry;
+    }
+
+    private static @Nullable IndexEntry findMessage(ReadTransaction transaction, long uid) {
+        ByteString location = transaction.getValue(createLocationKey(uid));
+        if (location == null) {
+            return null;
+        }
+        int folderId = parseValue(MessageLocation.parser(), location).getFolderId();
+        ByteString summary = transaction.getValue(createSummaryKey(folderId, uid));
+        return new IndexEntry(folderId, parseValue(MessageSummary.parser(), summary));
+    }
+
+    /** A message in a folder. A transaction commits only its last write of each row. */
+    private record IndexEntry(int folderId, MessageSummary summary) {
+        IndexEntry withFlags(int flags) {
+            return new IndexEntry(folderId, summary.toBuilder().setFlags(flags).build());
+        }
+
+        void addToFolder(Transaction transaction, AccountUpdate account) {
+            transaction.putValue(createSummaryKey(folderId, summary.getUid()), summary.toByteString());
+            account.countMessage(folderId, summary.getFlags(), 1);
+        }
+
+        void removeFromFolder(Transaction transaction, AccountUpdate account) {
+            transaction.deleteRow(createSummaryKey(folderId, summary.getUid()));
+            account.countMessage(folderId, summary.getFlags(), -1);
+        }
+
+        void writeLocation(Transaction transaction) {
+            MessageLocation location =
+                    MessageLocation.newBuilder().setFolderId(folderId).build();
+            transaction.putValue(createLocationKey(summary.getUid()), location.toByteString());
+        }
+
+        Change.Builder describeChange(Kind kind) {
+            return Change.newBuilder()
+                    .setKind(kind)
+                    .setItemId(summary.getUid())
+                    .setFolderId(folderId)
+                    .setFlags(summary.getFlags());
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.kopra.mail;
+
+import static io.kopra.mail.AccountKeys.createContactKey;
+import static io.kopra.mail.AccountKeys.createEventKey;
+
+import io.kopra.api.Key;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.Mutation;
+import io.kopra.mail.proto.Change;
+import io.kopra.mail.proto.Change.Kind;
+import io.kopra.mail.proto.Contact;
+import io.kopra.mail.proto.DeleteRequest;
+import io.kopra.mail.proto.Event;
+import io.kopra.mail.proto.Invitation;
+import java.util.Optional;
+
+/** The transactions on a user's contacts and events. They share the mailbox's group and change log. */
+public final class Organizer {
+    private Organizer() {}
+
+    public static Change saveContact(Transaction transaction, Contact contact) {
+        transaction.putValue(createContactKey(contact.getContactId()), contact.toByteString());
+        return logChange(transaction, Kind.CONTACT_SAVED, contact.getContactId());
+    }
+
+    public static Change deleteContact(Transaction transaction, DeleteRequest request) {
+        return deleteItem(
+                transaction, createContactKey(request.getItemId()), Kind.CONTACT_DELETED, request.getItemId());
+    }
+
+    public static Change saveEvent(Transaction transaction, Event event) {
+        transaction.putValue(createEventKey(event.getEventId()), event.toByteString());
+        return logChange(transaction, Kind.EVENT_SAVED, event.getEventId());
+    }
+
+    public static Change deleteEvent(Transaction transaction, DeleteRequest request) {
+        return deleteItem(transaction, createEventKey(request.getItemId()), Kind.EVENT_DELETED, request.getItemId());
+    }
+
+    /** Saves an event, and queues one message that saves it in every guest's calendar. */
+    public static Change inviteGuests(Transaction transaction, Invitation invitation) {
+        transaction.enqueueMessage(
+                Actions.SAVE_EVENT.createMessage(invitation.getGuestIdsList(), invitation.getEvent()));
+        return saveEvent(transaction, invitation.getEvent());
+    }
+
+    /** Returns the event that a mutation of a watched account saves, if it saves one. */
+    public static Optional<Event> findSavedEvent(Mutation mutation) {
+        return mutation.getPut().getKey().startsWith(AccountKeys.EVENTS_PREFIX.bytes())
+                ? Optional.of(
+                        Values.parseValue(Event.parser(), mutation.getPut().getValue()))
+                : Optional.empty();
+    }
+
+    private static Change deleteItem(Transaction transaction, Key key, Kind kind, long itemId) {
+        if (transaction.getValue(key) == null) {
+            return Mailbox.NO_CHANGE;
+        }
+        transaction.deleteRow(key);
+        return logChange(transaction, kind, itemId);
+    }
+
+    private static Change logChange(Transaction transaction, Kind kind, long itemId) {
+        return new AccountUpdate(transaction)
+                .finishWithChange(Change.newBuilder().setKind(kind).setItemId(itemId));
+    }
+}

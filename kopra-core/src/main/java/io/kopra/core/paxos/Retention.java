@@ -88,6 +88,9 @@ public final class Retention {
                     .build();
             context.sendLazily(
                     replica, Placements.getRowSites(replica.getState().getPlacement()), query);
+            // The replies add up on the heap, so an eviction between two of them would lose the earlier one.
+            replica.pin();
+            context.runtime().timers().scheduleAfter(context.getIntervals().getRetryNanos(), replica::unpin);
         }
     }
 

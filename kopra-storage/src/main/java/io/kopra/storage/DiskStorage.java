@@ -13,7 +13,10 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The production storage: a WAL and a RocksDB store in a {@link DataDirectory}. */
@@ -23,16 +26,24 @@ public final class DiskStorage implements Storage, Closeable {
 
     private static final int BALLAST_BYTES = 4 << 20;
 
+    private static final Duration RECLAMATION_INTERVAL = Duration.ofSeconds(5);
+
+    /** The pause after a reclamation pass is at least this many times as long as the pass, unless the disk is full. */
+    private static final int RECLAMATION_PAUSE_FACTOR = 4;
+
     private final RocksStore store;
     private final StorageEngine engine;
     private final DiskSpaceMonitor diskSpace;
     private final StoragePipeline pipeline;
+    private final Thread reclamationThread;
+    private final CountDownLatch closeSignal = new CountDownLatch(1);
 
     private DiskStorage(RocksStore store, StorageEngine engine, DiskSpaceMonitor diskSpace, StoragePipeline pipeline) {
         this.store = store;
         this.engine = engine;
         this.diskSpace = diskSpace;
         this.pipeline = pipeline;
+        this.reclamationThread = pipeline.createThread("kopra-space-reclamation", this::reclaimSpace);
     }
 
     /**
@@ -51,12 +62,14 @@ public final class DiskStorage implements Storage, Closeable {
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         FileStore disk = Files.getFileStore(directory.getPath());
-        DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(disk::getUsableSpace, settings.diskReserveBytes());
-        diskSpace.refreshState();
-        adjustBallast(directory.getPath().resolve(BALLAST_FILE), diskSpace.getFreeBytes());
+        adjustBallast(directory.getPath().resolve(BALLAST_FILE), disk.getUsableSpace());
         RocksLibrary.loadLibrary(directory.getPath());
-        RocksStore store = RocksStore.open(directory.createStoreDirectory(), settings);
+        RocksStore store = RocksStore.open(directory.createStoreDirectory(), settings.memoryBytes());
         try {
+            DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(
+                    () -> Math.max(0, disk.getUsableSpace() - store.estimateCompactionBytes()),
+                    settings.diskReserveBytes());
+            diskSpace.refreshState();
             StorageEngine engine = StorageEngine.open(
                     new LocalWalDirectory(directory.createWalDirectory(), settings.usesDirectIo()),
                     store,
@@ -84,9 +97,21 @@ public final class DiskStorage implements Storage, Closeable {
         try {
             long lastSequence = engine.replayWal(replayer);
             pipeline.startThreads();
+            reclamationThread.start();
             return lastSequence;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot replay the WAL: " + e.getMessage(), e);
+        }
+    }
+
+    private void reclaimSpace() throws IOException, InterruptedException {
+        long passNanos = 0;
+        while (!closeSignal.await(
+                RECLAMATION_INTERVAL.toNanos() + passNanos * (isDiskFull() ? 1 : RECLAMATION_PAUSE_FACTOR),
+                TimeUnit.NANOSECONDS)) {
+            long startNanos = System.nanoTime();
+            store.reclaimSpace(isDiskFull());
+            passNanos = System.nanoTime() - startNanos;
         }
     }
 
@@ -122,8 +147,11 @@ public final class DiskStorage implements Storage, Closeable {
      */
     @Override
     public void close() throws IOException {
+        closeSignal.countDown();
+        store.cancelReclamation();
         try {
             pipeline.stopThreads();
+            reclamationThread.join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("Interrupted while the storage threads were stopping", e);

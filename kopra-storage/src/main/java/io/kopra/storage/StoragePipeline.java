@@ -28,7 +28,7 @@ final class StoragePipeline {
     /** Maintenance also runs whenever this much has been appended. */
     private static final long MAINTENANCE_INTERVAL_BYTES = 4 << 20;
 
-    private interface Task {
+    interface Task {
         void runTask() throws IOException, InterruptedException;
     }
 
@@ -103,7 +103,8 @@ final class StoragePipeline {
         return !isStopping && !hasFailed.get();
     }
 
-    private Thread createThread(String name, Task task) {
+    /** Returns an unstarted thread whose failure stops the pipeline. */
+    Thread createThread(String name, Task task) {
         return Thread.ofPlatform().name(name).daemon().unstarted(() -> {
             try {
                 task.runTask();

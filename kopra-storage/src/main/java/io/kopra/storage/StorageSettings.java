@@ -6,8 +6,8 @@ import io.kopra.storage.wal.WalSettings;
  * The resources that storage may use.
  *
  * @param memoryBytes native memory for the block cache, memtables, indexes and filters together
- * @param diskReserveBytes the free space below which the disk counts as full
- * @param usesDirectIo bypasses the page cache for writes; turn it off on a file system without {@code O_DIRECT}
+ * @param diskReserveBytes the disk counts as full when less than this is free, besides the space that compaction needs
+ * @param usesDirectIo bypasses the page cache for the WAL; turn it off on a file system without {@code O_DIRECT}
  */
 public record StorageSettings(long memoryBytes, long diskReserveBytes, boolean usesDirectIo, WalSettings wal) {
     public static final long MIN_MEMORY_BYTES = 16L << 20;

@@ -7,6 +7,7 @@ import io.kopra.storage.rows.StoreStatistics;
  *
  * @param liveWalBytes the size of the WAL segments that recovery may need
  * @param unwrittenBatchCount batches that are submitted and not yet applied
+ * @param freeDiskBytes excludes the space that compaction needs
  */
 public record StorageStatistics(
         WalCounters walCounters,

@@ -157,7 +157,7 @@ class DiskStorageTest {
     private Path findLargestTableFile() throws IOException {
         Path storePath = directory.createStoreDirectory();
         return DurableFiles.listNames(storePath).stream()
-                .filter(name -> name.endsWith(".sst"))
+                .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
                 .map(storePath::resolve)
                 .max(Comparator.comparingLong(file -> file.toFile().length()))
                 .orElseThrow();

@@ -34,7 +34,8 @@ class ProcessKillTest {
             syncedSequence = runAndKillWriter(dataPath, temporaryPath, syncedSequence + batchCount);
             try (DataDirectory directory = DataDirectory.open(dataPath)) {
                 RocksLibrary.loadLibrary(path);
-                try (RocksStore store = RocksStore.open(directory.createStoreDirectory(), DiskStorageTest.SETTINGS)) {
+                try (RocksStore store =
+                        RocksStore.open(directory.createStoreDirectory(), StorageSettings.MIN_MEMORY_BYTES)) {
                     checkPrefix(
                             store.acquireSnapshot(), store.readFlushedProgress().appliedSequence());
                 }

@@ -10,6 +10,17 @@ import org.rocksdb.Status;
 final class RocksFailures {
     private RocksFailures() {}
 
+    /** Returns whether the operation was canceled or reached a limit that the caller set. */
+    static boolean isIncomplete(RocksDBException failure) {
+        return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete;
+    }
+
+    static boolean isOutOfSpace(RocksDBException failure) {
+        // The Java binding has no subcode for a compaction that RocksDB refuses for lack of space.
+        return (failure.getStatus() != null && failure.getStatus().getSubCode() == Status.SubCode.NoSpace)
+                || String.valueOf(failure.getMessage()).contains("Compaction too large");
+    }
+
     /**
      * Returns the exception to throw for {@code failure}.
      *
@@ -18,7 +29,7 @@ final class RocksFailures {
     static IOException translateFailure(RocksDBException failure) {
         Status status = failure.getStatus();
         String message = String.valueOf(failure.getMessage());
-        if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+        if (isOutOfSpace(failure)) {
             return new DiskFullException("No disk space for the store: " + message, failure);
         }
         // The Java binding has no subcode for a missing file; RocksDB's text for it is not localized.

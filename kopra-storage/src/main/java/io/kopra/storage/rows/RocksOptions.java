@@ -3,22 +3,28 @@ package io.kopra.storage.rows;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kopra.core.environment.Table;
-import io.kopra.storage.StorageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
@@ -29,18 +35,21 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long MAX_MEMTABLE_BYTES = 256L << 20;
 
+    /** Values of this size go to blob files, which compaction does not rewrite. */
+    private static final int MIN_BLOB_BYTES = 512;
+
     /** Each range tombstone makes the next read sort all those in its memtable, so this many cause a flush. */
     private static final int MAX_MEMTABLE_RANGE_TOMBSTONES = 1_000;
 
     private final List<AbstractNativeReference> resources = new ArrayList<>();
-    private final StorageSettings settings;
     private final Cache cache;
+    private final SstFileManager fileManager;
     private final long memtableBytes;
 
-    RocksOptions(StorageSettings settings) {
-        this.settings = settings;
-        this.cache = registerResource(new LRUCache(settings.memoryBytes(), -1, false, 0.5));
-        this.memtableBytes = Math.min(settings.memoryBytes() / 4, MAX_MEMTABLE_BYTES);
+    RocksOptions(long memoryBytes) throws RocksDBException {
+        this.cache = registerResource(new HyperClockCache(memoryBytes, 0, -1, false));
+        this.fileManager = registerResource(new SstFileManager(Env.getDefault()));
+        this.memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
     }
 
     DBOptions createDatabaseOptions() {
@@ -51,7 +60,7 @@ final class RocksOptions implements AutoCloseable {
                 // Memtables are charged to the block cache, which shrinks as they grow.
                 .setWriteBufferManager(registerResource(new WriteBufferManager(2 * memtableBytes, cache)))
                 .setAllowConcurrentMemtableWrite(false)
-                .setUseDirectIoForFlushAndCompaction(settings.usesDirectIo())
+                .setSstFileManager(fileManager)
                 .setMaxBackgroundJobs(4)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
@@ -80,19 +89,27 @@ final class RocksOptions implements AutoCloseable {
         return table == Table.ROWS || table == Table.ENTRIES;
     }
 
+    /** Includes the outputs of running compactions, and obsolete files that are not deleted yet. */
+    long getAllFileBytes() {
+        return fileManager.getTotalSize();
+    }
+
     long getMemoryUsageBytes() {
         return cache.getUsage();
     }
 
     private ColumnFamilyOptions createTableOptions(Table table) {
-        Options options = registerResource(new Options());
-        if (table == Table.ENTRIES || table == Table.METADATA) {
-            // Compacts a file as soon as it is written if half of it, or of any 4,096 adjacent keys, is tombstones.
-            options.setTablePropertiesCollectorFactory(List.of(registerResource(
-                    TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(4_096, 2_048, 0.5))));
-        }
-        ColumnFamilyOptions tableOptions = registerResource(new ColumnFamilyOptions(options))
-                .setTableFormatConfig(createTableFormat())
+        ColumnFamilyOptions options = switch (table) {
+            case ROWS ->
+                createUniversalOptions()
+                        .setEnableBlobFiles(true)
+                        .setMinBlobSize(MIN_BLOB_BYTES)
+                        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setBlobCompactionReadaheadSize(32 << 10);
+            case HEADERS -> createUniversalOptions();
+            case ENTRIES, METADATA -> createDeleteHeavyOptions();
+        };
+        options.setTableFormatConfig(createTableFormat())
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(3)
                 .setMemtablePrefixBloomSizeRatio(0.02)
@@ -100,17 +117,44 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
-        if (hasPrefixFilter(table)) {
-            tableOptions.useCappedPrefixExtractor(PREFIX_BYTES);
-        }
-        return tableOptions;
+        return hasPrefixFilter(table) ? options.useCappedPrefixExtractor(PREFIX_BYTES) : options;
     }
 
+    /** Writes spread over all groups, so leveled compaction would rewrite a whole level for every few flushes. */
+    private ColumnFamilyOptions createUniversalOptions() {
+        // The Java binding has no setter for max_read_amp, the number of sorted runs that forces a merge.
+        return parseOptions(
+                        "compaction_options_universal",
+                        "{min_merge_width=4;size_ratio=20;max_read_amp=12;max_size_amplification_percent=200}")
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setLevel0FileNumCompactionTrigger(4)
+                .setLevel0SlowdownWritesTrigger(30)
+                .setLevel0StopWritesTrigger(40);
+    }
+
+    /** Leveled, and compacts a new file at once if half of it, or of any 4,096 adjacent keys, is tombstones. */
+    private ColumnFamilyOptions createDeleteHeavyOptions() {
+        Options options = registerResource(new Options());
+        options.setTablePropertiesCollectorFactory(List.of(registerResource(
+                TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(4_096, 2_048, 0.5))));
+        return registerResource(new ColumnFamilyOptions(options));
+    }
+
+    private ColumnFamilyOptions parseOptions(String name, String value) {
+        Properties properties = new Properties();
+        properties.setProperty(name, value);
+        return registerResource(
+                Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties), value));
+    }
+
+    /** Indexes and filters are partitioned: a whole one that does not fit the cache would be read for every lookup. */
     private BlockBasedTableConfig createTableFormat() {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setBlockSize(8 << 10)
                 .setFilterPolicy(registerResource(new BloomFilter(10)))
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);

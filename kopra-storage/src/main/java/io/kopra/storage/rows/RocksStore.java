@@ -8,10 +8,10 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.storage.DataDamageException;
-import io.kopra.storage.StorageSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +41,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
     private final List<ColumnFamilyHandle> columnFamilies;
     private final List<RocksTable> tables = new ArrayList<>();
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final SpaceReclaimer reclaimer;
     private final ReadGate gate = new ReadGate();
     private final Set<SharedSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
     private volatile SharedSnapshot latestSnapshot;
@@ -54,6 +55,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
             tables.add(new RocksTable(
                     database, columnFamilies.get(tables.size() + 1), RocksOptions.hasPrefixFilter(table)));
         }
+        this.reclaimer = new SpaceReclaimer(database, getTable(Table.ROWS).getColumnFamily());
         this.latestSnapshot = createSnapshot();
     }
 
@@ -62,10 +64,37 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
      *
      * @throws DataDamageException if a file is corrupt or missing
      */
-    public static RocksStore open(Path directory, StorageSettings settings) throws IOException {
-        RocksOptions options = new RocksOptions(settings);
-        List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
+    public static RocksStore open(Path directory, long memoryBytes) throws IOException {
+        RocksStore store = openDatabase(directory, memoryBytes);
         try {
+            store.checkBlobFilesExist(directory);
+            return store;
+        } catch (IOException | DataDamageException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    /** RocksDB checks its table files when it opens, but a blob file only when it reads one. */
+    private void checkBlobFilesExist(Path directory) throws IOException {
+        try {
+            database.disableFileDeletions();
+            for (String name : database.getLiveFiles(false).files) {
+                if (name.endsWith(".blob") && Files.notExists(Path.of(directory.toString(), name))) {
+                    throw new DataDamageException("The store is damaged: " + directory + name + " is missing");
+                }
+            }
+            database.enableFileDeletions();
+        } catch (RocksDBException e) {
+            throw RocksFailures.translateFailure(e);
+        }
+    }
+
+    private static RocksStore openDatabase(Path directory, long memoryBytes) throws IOException {
+        RocksOptions options = null;
+        try {
+            options = new RocksOptions(memoryBytes);
+            List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
             RocksDB database = RocksDB.open(
                     options.createDatabaseOptions(),
                     directory.toString(),
@@ -73,7 +102,9 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
                     columnFamilies);
             return new RocksStore(database, options, columnFamilies);
         } catch (RocksDBException e) {
-            options.close();
+            if (options != null) {
+                options.close();
+            }
             throw RocksFailures.translateFailure(e);
         }
     }
@@ -88,9 +119,9 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         SharedSnapshot previousSnapshot = latestSnapshot;
         WriteBatchEncoder encoder = new WriteBatchEncoder();
         encoder.addPointWrite(DEFAULT_COLUMN_FAMILY_ID, PROGRESS_KEY, encodeProgress(progress));
+        Map<Table, WriteSet> writeSets = WriteSets.groupByTable(writes);
         try {
-            for (Map.Entry<Table, WriteSet> entry :
-                    WriteSets.groupByTable(writes).entrySet()) {
+            for (Map.Entry<Table, WriteSet> entry : writeSets.entrySet()) {
                 getTable(entry.getKey()).encodeWrites(entry.getValue(), previousSnapshot.snapshot, encoder);
             }
             try (WriteBatch batch = encoder.buildBatch()) {
@@ -102,6 +133,9 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         latestSnapshot = createSnapshot();
         previousSnapshot.close();
         tables.forEach(RocksTable::closeIdleIterators);
+        if (writeSets.containsKey(Table.ROWS)) {
+            reclaimer.recordWrite();
+        }
     }
 
     private static ByteString encodeProgress(StoreProgress progress) {
@@ -147,13 +181,45 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         }
     }
 
+    /** Compacts the rows if that frees disk space, which may take minutes. One thread at a time calls it. */
+    public void reclaimSpace(boolean isDiskFull) throws IOException {
+        try {
+            reclaimer.reclaimSpace(isDiskFull);
+        } catch (RocksDBException e) {
+            if (!RocksFailures.isIncomplete(e) && !RocksFailures.isOutOfSpace(e)) {
+                throw RocksFailures.translateFailure(e);
+            }
+        }
+    }
+
+    /** Makes a running {@link #reclaimSpace}, and every later one, return soon. */
+    public void cancelReclamation() {
+        if (gate.tryEnterGate()) {
+            reclaimer.cancelPasses();
+            gate.exitGate();
+        }
+    }
+
+    /** Returns the free disk space that the largest compaction needs, less what running compactions hold already. */
+    public long estimateCompactionBytes() throws IOException {
+        try {
+            long tableBytes = database.getAggregatedLongProperty("rocksdb.live-sst-files-size");
+            long blobBytes = reclaimer.measureBlobBytes();
+            long temporaryBytes = Math.max(0, options.getAllFileBytes() - tableBytes - blobBytes);
+            return Math.max(
+                    0, tableBytes + (long) (blobBytes * SpaceReclaimer.BLOB_FRACTION_PER_PASS) - temporaryBytes);
+        } catch (RocksDBException e) {
+            throw RocksFailures.translateFailure(e);
+        }
+    }
+
     public StoreStatistics readStatistics() {
         if (!gate.tryEnterGate()) {
             return StoreStatistics.CLOSED;
         }
         try {
             return new StoreStatistics(
-                    database.getAggregatedLongProperty("rocksdb.live-sst-files-size"),
+                    options.getAllFileBytes(),
                     options.getMemoryUsageBytes(),
                     database.getAggregatedLongProperty("rocksdb.size-all-mem-tables"),
                     database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes"),
@@ -167,13 +233,14 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         }
     }
 
-    /** Waits for running reads, and flushes. No write or flush request may run concurrently. */
+    /** Waits for running reads, and flushes. Only reads of snapshots and statistics may run concurrently. */
     @Override
     public void close() {
         if (gate.closeGate()) {
             tables.forEach(RocksTable::close);
             openSnapshots.forEach(SharedSnapshot::releaseNativeObjects);
             database.close();
+            reclaimer.close();
             writeOptions.close();
             options.close();
         }

@@ -12,7 +12,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
-import org.rocksdb.Status;
 
 /** The reads and writes of one column family. */
 final class RocksTable implements AutoCloseable {
@@ -115,13 +114,17 @@ final class RocksTable implements AutoCloseable {
             iterator.status();
             return keys;
         } catch (RocksDBException e) {
-            if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+            if (RocksFailures.isIncomplete(e)) {
                 return null;
             }
             throw e;
         } finally {
             pool.releaseCursor(cursor);
         }
+    }
+
+    ColumnFamilyHandle getColumnFamily() {
+        return columnFamily;
     }
 
     void closeIdleIterators() {

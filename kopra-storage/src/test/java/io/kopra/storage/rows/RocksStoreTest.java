@@ -26,10 +26,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Timeout(30)
 class RocksStoreTest {
     private static final List<Table> TABLES = List.of(Table.values());
     private static final byte[] KEY_ALPHABET = {0, 1, 0x7f, (byte) 0x80, (byte) 0xff};
@@ -43,7 +45,7 @@ class RocksStoreTest {
     @BeforeEach
     void openStore() throws IOException {
         RocksLibrary.loadLibrary(directory);
-        store = RocksStore.open(directory.resolve("store"), StorageSettings.DEFAULT);
+        store = RocksStore.open(directory.resolve("store"), StorageSettings.DEFAULT.memoryBytes());
     }
 
     @AfterEach
@@ -125,6 +127,45 @@ class RocksStoreTest {
     }
 
     @Test
+    void compactsTombstonesOfDeleteHeavyTableWithoutFurtherWrites() throws Exception {
+        applyWrites(
+                LongStream.range(0, 20_000).mapToObj(RocksStoreTest::createPut).toList());
+        flushStore();
+        applyWrites(LongStream.range(0, 20_000)
+                .<StoreWrite>mapToObj(index -> new StoreWrite.Delete(Table.ENTRIES, TestBatches.createKey(index)))
+                .toList());
+        flushStore();
+        waitUntilFilesAreBelow(10_000);
+        assertThat(listKeys(0, 20_000)).isEmpty();
+    }
+
+    @Test
+    void reclaimsSpaceOfScatteredDeletesOnFullDisk() throws Exception {
+        int rowCount = 2_000;
+        for (int fileIndex = 0; fileIndex < 2; fileIndex++) {
+            applyWrites(LongStream.range(fileIndex * rowCount / 2, (fileIndex + 1) * rowCount / 2)
+                    .<StoreWrite>mapToObj(index -> new StoreWrite.Put(
+                            Table.ROWS, TestBatches.createKey(index), TestBatches.createValue(index, 10_000)))
+                    .toList());
+            flushStore();
+        }
+        applyWrites(LongStream.range(0, rowCount)
+                .filter(index -> index % 10 != 0)
+                .<StoreWrite>mapToObj(index -> new StoreWrite.Delete(Table.ROWS, TestBatches.createKey(index)))
+                .toList());
+        assertThat(store.readStatistics().tableFileBytes()).isGreaterThan(20_000_000);
+
+        for (int pass = 0; pass < 4; pass++) {
+            store.reclaimSpace(true);
+        }
+        waitUntilFilesAreBelow(3_000_000);
+        try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+            assertThat(snapshot.getValue(Table.ROWS, TestBatches.createKey(10)))
+                    .isEqualTo(TestBatches.createValue(10, 10_000));
+        }
+    }
+
+    @Test
     void reportsOnlyFlushedProgress() throws IOException {
         applyWrites(List.of(createPut(1)));
         assertThat(store.readFlushedProgress()).isEqualTo(StoreProgress.EMPTY);
@@ -157,6 +198,12 @@ class RocksStoreTest {
         store.requestFlush();
         while (store.readFlushedProgress().appliedSequence() < sequence) {
             Thread.onSpinWait();
+        }
+    }
+
+    private void waitUntilFilesAreBelow(long maxBytes) throws InterruptedException {
+        while (store.readStatistics().tableFileBytes() >= maxBytes) {
+            Thread.sleep(10);
         }
     }
 
@@ -227,7 +274,7 @@ class RocksStoreTest {
         Mutation.Builder mutation = Mutation.newBuilder();
         int choice = random.nextInt(10);
         if (choice < 7) {
-            ByteString value = TestBatches.createValue(random.nextLong(), random.nextInt(200));
+            ByteString value = TestBatches.createValue(random.nextLong(), random.nextInt(700));
             rows.put(prefix.concat(key), value);
             mutation.setPut(Row.newBuilder().setKey(key).setValue(value));
         } else if (choice < 9) {

@@ -100,6 +100,7 @@ public final class RequestValidator {
                 case SCAN -> validateRange(query.getScan().getRange());
                 case SCAN_DEAD_LETTERS ->
                     validateRange(query.getScanDeadLetters().getRange());
+                case SCAN_STORED_ROWS, GET_STORED_STATE -> {} // A stored key is longer than its user key.
                 case KIND_NOT_SET -> throw createInvalidException("Query has no kind");
             }
         }
@@ -114,6 +115,7 @@ public final class RequestValidator {
             case CONDITIONAL_WRITE -> validateConditionalWrite(commit.getConditionalWrite(), 0);
             case RESOLVE_DEAD_LETTER ->
                 validateKey(commit.getResolveDeadLetter().getDeadLetterId());
+            case RESTORE_CHUNK -> validateRows(commit.getRestoreChunk().getRowsList());
             case ACTION_NOT_SET -> throw createInvalidException("Commit has no action");
             default -> {} // The remaining actions are checked against the group's state.
         }
@@ -231,6 +233,15 @@ public final class RequestValidator {
             throw createInvalidException("Template uses number %s, but %d add steps precede it"
                     .formatted(Integer.toUnsignedString(index), numberCount));
         }
+    }
+
+    private static void validateRows(List<Row> rows) {
+        long byteCount = 0;
+        for (Row row : rows) {
+            validateRow(row);
+            byteCount += row.getKey().size() + row.getValue().size();
+        }
+        checkTotals(rows.size(), 0, byteCount);
     }
 
     private static void validateRow(Row row) {

@@ -33,6 +33,8 @@ final class ActionExecutor {
             case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
             case DELETE_GROUP -> deleteGroup(entry);
             case RESOLVE_DEAD_LETTER -> resolveDeadLetter(commit.getResolveDeadLetter(), groupId, authority, entry);
+            case RESTORE_CHUNK -> Restores.applyChunk(commit.getRestoreChunk(), entry);
+            case IMPORT_ROWS -> Restores.importRows(commit.getImportRows(), authority, entry);
             // The state that the entry starts from already has the new placement.
             case SET_PLACEMENT -> ByteString.EMPTY;
             case ACTION_NOT_SET -> throw new IllegalArgumentException("commit has no action");
@@ -62,6 +64,7 @@ final class ActionExecutor {
 
     private static ByteString deleteGroup(EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
+        Restores.discardStagedRows(entry);
         entry.getState().setIsDeleted(true);
         return ByteString.EMPTY;
     }
@@ -82,12 +85,9 @@ final class ActionExecutor {
         for (Mutation mutation : writes.getMutationsList()) {
             entry.addMutation(userSpace.encodeMutation(mutation));
         }
-        for (QueueMessage message : writes.getMessagesList()) {
-            for (String receiverGroupId : message.getReceiverGroupIdsList()) {
-                Authorities.checkAccess(authority, receiverGroupId);
-            }
+        for (int index = 0; index < writes.getMessagesCount(); index++) {
+            Outbox.enqueueMessage(writes.getMessages(index), index, authority, entry);
         }
-        Outbox.enqueueMessages(writes.getMessagesList(), authority, entry);
         if (writes.getMutationsCount() > 0 || writes.getMessagesCount() > 0) {
             entry.getState().setIsDeleted(false);
         }

@@ -6,6 +6,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.MessageSequence;
 import org.jspecify.annotations.Nullable;
 
 /** The effects and state of the entry that one call would append. Its reads do not see its own mutations. */
@@ -27,6 +28,10 @@ final class EntryBuilder {
     /** Returns the position of this entry. */
     long getPosition() {
         return context.position() + 1;
+    }
+
+    MessageSequence createSequence(int index) {
+        return MessageSequence.newBuilder().setPosition(getPosition()).setIndex(index).build();
     }
 
     /** Returns the state after this entry, for modification. */

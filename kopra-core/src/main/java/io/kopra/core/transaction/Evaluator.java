@@ -68,7 +68,7 @@ public final class Evaluator {
                         .allMatch(Evaluator::isDeleteStep);
             case RESOLVE_DEAD_LETTER -> commit.getResolveDeadLetter().getIsDiscarded();
             case DELETE_GROUP, SET_PLACEMENT -> true;
-            case PROCEDURE_CALL, ACTION_NOT_SET -> false;
+            case PROCEDURE_CALL, RESTORE_CHUNK, IMPORT_ROWS, ACTION_NOT_SET -> false;
         };
     }
 

@@ -1,7 +1,6 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.Counters;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
@@ -25,7 +24,6 @@ final class Inbox {
                 delivery.getSenderGroupIdBytes(), OutboxKeys.encodeSequence(delivery.getSequence())));
     }
 
-    /** The id of the dead letter is the position of {@code entry}, so a listing is in order of arrival. */
     static void addDeadLetter(Delivery delivery, String groupId, RequestError error, EntryBuilder entry) {
         StoredDeadLetter deadLetter = StoredDeadLetter.newBuilder()
                 .setDeadLetter(DeadLetter.newBuilder()
@@ -34,8 +32,13 @@ final class Inbox {
                         .setError(error))
                 .setAuthority(delivery.getAuthority())
                 .build();
+        storeDeadLetter(deadLetter, 0, entry);
+    }
+
+    /** The id of a dead letter is its sequence in this group's log, so a listing is in order of arrival. */
+    static void storeDeadLetter(StoredDeadLetter deadLetter, int index, EntryBuilder entry) {
         entry.addMutation(RowSpace.DEAD_LETTERS.createPut(
-                Counters.encodeCounter(entry.getPosition()), deadLetter.toByteString()));
+                OutboxKeys.encodeSequence(entry.createSequence(index)), deadLetter.toByteString()));
         entry.getState().setDeadLetterCount(entry.getState().getDeadLetterCount() + 1);
     }
 

@@ -21,39 +21,35 @@ import java.util.Map;
 final class Outbox {
     private Outbox() {}
 
-    /** Called at most once for an entry, because the indexes of {@code messages} become their sequences. */
-    static void enqueueMessages(List<QueueMessage> messages, Authority authority, EntryBuilder entry) {
-        if (messages.isEmpty()) {
-            return;
+    /**
+     * Throws {@code PERMISSION_DENIED} if {@code authority} may not use a receiver.
+     *
+     * @param index orders the messages of {@code entry}, and differs for each
+     */
+    static void enqueueMessage(QueueMessage message, int index, Authority authority, EntryBuilder entry) {
+        MessageSequence sequence = entry.createSequence(index);
+        ByteString messageKey = OutboxKeys.encodeSequence(sequence);
+        OutboxMessage outboxMessage = OutboxMessage.newBuilder()
+                .setMessage(message)
+                .setAuthority(authority)
+                .setEnqueuedMillis(entry.getContext().wallMillis())
+                .build();
+        entry.addMutation(RowSpace.OUTBOX_MESSAGES.createPut(messageKey, outboxMessage.toByteString()));
+        for (String receiverGroupId : message.getReceiverGroupIdsList()) {
+            Authorities.checkAccess(authority, receiverGroupId);
+            entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createPut(
+                    OutboxKeys.encodeDeliveryKey(receiverGroupId, sequence), ByteString.EMPTY));
+        }
+        int receiverCount = message.getReceiverGroupIdsCount();
+        if (receiverCount > 1) {
+            entry.addMutation(
+                    RowSpace.OUTBOX_REFERENCE_COUNTS.createPut(messageKey, Counters.encodeCounter(receiverCount)));
         }
         GroupState.Builder state = entry.getState().setLastOutboxPosition(entry.getPosition());
         if (state.getOutboxMessageCount() == 0) {
             state.setFirstOutboxPosition(entry.getPosition());
         }
-        for (int index = 0; index < messages.size(); index++) {
-            QueueMessage message = messages.get(index);
-            MessageSequence sequence = MessageSequence.newBuilder()
-                    .setPosition(entry.getPosition())
-                    .setIndex(index)
-                    .build();
-            ByteString messageKey = OutboxKeys.encodeSequence(sequence);
-            OutboxMessage outboxMessage = OutboxMessage.newBuilder()
-                    .setMessage(message)
-                    .setAuthority(authority)
-                    .setEnqueuedMillis(entry.getContext().wallMillis())
-                    .build();
-            entry.addMutation(RowSpace.OUTBOX_MESSAGES.createPut(messageKey, outboxMessage.toByteString()));
-            for (String receiverGroupId : message.getReceiverGroupIdsList()) {
-                entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createPut(
-                        OutboxKeys.encodeDeliveryKey(receiverGroupId, sequence), ByteString.EMPTY));
-            }
-            int receiverCount = message.getReceiverGroupIdsCount();
-            if (receiverCount > 1) {
-                entry.addMutation(
-                        RowSpace.OUTBOX_REFERENCE_COUNTS.createPut(messageKey, Counters.encodeCounter(receiverCount)));
-            }
-            state.setOutboxMessageCount(state.getOutboxMessageCount() + receiverCount);
-        }
+        state.setOutboxMessageCount(state.getOutboxMessageCount() + receiverCount);
     }
 
     /** Removes delivered messages. A receipt whose row is already removed has no effect. */

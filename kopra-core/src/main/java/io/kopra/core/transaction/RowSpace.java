@@ -27,7 +27,7 @@ public enum RowSpace {
     OUTBOX_REFERENCE_COUNTS(6),
     /** From a sender's group id to the sequence of its last message that this group has committed. */
     HIGH_WATER_MARKS(7),
-    /** From the position that refused a message to a {@code StoredDeadLetter}. */
+    /** From the position and index that stored a refused message to a {@code StoredDeadLetter}. */
     DEAD_LETTERS(8),
     /** One row that describes the restore in progress. */
     RESTORE(9);
@@ -90,6 +90,10 @@ public enum RowSpace {
             case DELETE_RANGE -> storedMutation.getDeleteRange().getStart();
             case KIND_NOT_SET -> ByteString.EMPTY;
         };
+        return containsKey(storedKey);
+    }
+
+    public boolean containsKey(ByteString storedKey) {
         return !storedKey.isEmpty() && storedKey.byteAt(0) == prefixByte;
     }
 

@@ -1,0 +1,129 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Procedure;
+import io.kopra.api.RowReader;
+import io.kopra.api.Transaction;
+import io.kopra.api.WriteBuffer;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.GroupState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** One group in memory, in which every appended entry commits at once. */
+public final class TestGroup implements RowReader {
+    public static final long START_MILLIS = 1_800_000_000_000L;
+
+    private static final RowReader NO_ROWS = new RowReader() {
+        @Override
+        public ByteString getValue(ByteString key) {
+            return null;
+        }
+
+        @Override
+        public QueryResult scanRows(Scan scan) {
+            return QueryResult.getDefaultInstance();
+        }
+    };
+
+    private final WriteBuffer storedRows = new WriteBuffer();
+    private final Evaluator evaluator;
+
+    public final List<Effects> log = new ArrayList<>();
+    public GroupState state = GroupState.getDefaultInstance();
+    public long wallMillis = START_MILLIS;
+    public int readCount;
+    public RuntimeException readFailure;
+
+    public TestGroup() {
+        this((transaction, argument) -> argument);
+    }
+
+    /** Installs {@code body} as the procedure {@link TestCalls#PROCEDURE_NAME}. */
+    public TestGroup(BiFunction<Transaction, ByteString, ByteString> body) {
+        Procedure procedure = new Procedure() {
+            @Override
+            public String getName() {
+                return TestCalls.PROCEDURE_NAME;
+            }
+
+            @Override
+            public ByteString execute(Transaction transaction, ByteString argument) {
+                return body.apply(transaction, argument);
+            }
+        };
+        evaluator = new Evaluator(NodeSettings.Timing.DEFAULT, Map.of(procedure.getName(), procedure));
+    }
+
+    public long getPosition() {
+        return log.size();
+    }
+
+    public Evaluator getEvaluator() {
+        return evaluator;
+    }
+
+    public EvaluationContext createContext() {
+        return new EvaluationContext(getPosition(), state, this, wallMillis);
+    }
+
+    public Response submitCall(Call call) {
+        return applyEvaluation(evaluator.evaluateCall(call, createContext()));
+    }
+
+    public Response applyEvaluation(Evaluation evaluation) {
+        if (evaluation instanceof Evaluation.Append append) {
+            append.effects().getMutationsList().forEach(storedRows::applyMutation);
+            log.add(append.effects());
+            state = append.state();
+        }
+        return evaluation.response();
+    }
+
+    public QueryResult executeQuery(Query.Builder query) {
+        return QueryExecutor.executeQueries(List.of(query.build()), state, this).getFirst();
+    }
+
+    /** Returns the user rows as {@code key=value}. */
+    public List<String> listUserRows() {
+        return executeQuery(Query.newBuilder().setScan(Scan.getDefaultInstance())).getRowsList().stream()
+                .map(row -> row.getKey().toStringUtf8() + "=" + row.getValue().toStringUtf8())
+                .toList();
+    }
+
+    public List<Row> listStoredRows(RowSpace space) {
+        return scanRows(Scan.newBuilder()
+                        .setRange(space.encodeRange(KeyRanges.ALL_KEYS))
+                        .setLimit(Integer.MAX_VALUE)
+                        .build())
+                .getRowsList();
+    }
+
+    @Override
+    public ByteString getValue(ByteString key) {
+        return startRead().getValue(key);
+    }
+
+    @Override
+    public QueryResult scanRows(Scan scan) {
+        return startRead().scanRows(scan);
+    }
+
+    private RowReader startRead() {
+        readCount++;
+        if (readFailure != null) {
+            throw readFailure;
+        }
+        return storedRows.readThrough(NO_ROWS);
+    }
+}

@@ -1,6 +1,5 @@
 package io.kopra.core;
 
-import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.NodeStatus;
@@ -43,6 +42,9 @@ final class Inspector {
                 .setMemberId(topology.getMemberId())
                 .setIncarnation(context.incarnation())
                 .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
+                .setOutboxGroupCount(roles.outboxes.getSenderCount())
+                .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
+                        context.runtime().environment().clock().getWallMillis()))
                 .setIsWalStalled(context.batches().isStalled())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
@@ -134,6 +136,10 @@ final class Inspector {
         if (replica.getMark() != null) {
             problems.add("This replica is catching up");
         }
+        if (replica.getState().getDeadLetterCount() > 0) {
+            problems.add(
+                    "The group has %d dead letters".formatted(replica.getState().getDeadLetterCount()));
+        }
         if (replica.needsRows()) {
             problems.add("This replica is copying the rows from another site");
         }
@@ -150,11 +156,11 @@ final class Inspector {
                 .toList();
     }
 
-    /** Lists the groups that have a committed entry, are not deleted, and are in a shard of this node. */
+    /** Lists the groups that have an entry and are in a shard of this node. */
     void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
         int limit = request.getLimit() <= 0 ? MAX_LISTED_GROUPS : Math.min(request.getLimit(), MAX_LISTED_GROUPS);
-        Runnable readPage = () -> context.runtime()
-                .queryStore(snapshot -> readGroupPage(snapshot, request.getPageToken(), limit), page -> {
+        Runnable readPage =
+                () -> context.runtime().queryStore(snapshot -> readGroupPage(snapshot, request, limit), page -> {
                     List<String> groupIds = page.getGroupIdsList().stream()
                             .filter(groupId -> topology.findVoters(topology.computeShard(groupId)) != null)
                             .toList();
@@ -170,15 +176,16 @@ final class Inspector {
         }
     }
 
-    private static ListGroupsResponse readGroupPage(StoreSnapshot snapshot, ByteString startKey, int limit) {
+    private static ListGroupsResponse readGroupPage(StoreSnapshot snapshot, ListGroupsRequest request, int limit) {
         ListGroupsResponse.Builder page = ListGroupsResponse.newBuilder();
-        snapshot.scanRange(Table.HEADERS, startKey, StoreKeys.GROUP_END, false, (key, value) -> {
+        snapshot.scanRange(Table.HEADERS, request.getPageToken(), StoreKeys.GROUP_END, false, (key, value) -> {
             if (page.getGroupIdsCount() == limit) {
                 page.setNextPageToken(key);
                 return false;
             }
             GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
-            if (header.getLastPosition() > 0 && !header.getState().getIsDeleted()) {
+            if (header.getLastPosition() > 0
+                    && (request.getIncludesDeleted() || !header.getState().getIsDeleted())) {
                 page.addGroupIds(StoreKeys.parseGroupId(key));
             }
             return true;

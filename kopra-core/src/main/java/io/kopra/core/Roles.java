@@ -19,6 +19,8 @@ import io.kopra.core.paxos.Replicator;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.queue.NodeOutboxHost;
+import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.read.ReadService;
 import io.kopra.core.read.ReaderPromotion;
@@ -29,6 +31,7 @@ import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.routing.Router;
 import io.kopra.core.transaction.Evaluator;
+import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.PlacementPolicy;
 import io.kopra.core.write.WritePipeline;
 import java.util.function.Consumer;
@@ -44,6 +47,7 @@ final class Roles {
     final Router router;
     final WritePipeline writes;
     final BackgroundRepair backgroundRepair;
+    final OutboxDispatcher outboxes;
 
     private final Retention retention;
     private final Learner learner;
@@ -57,6 +61,7 @@ final class Roles {
     private final CurrentReads currentReads;
     private final PlacementPolicy placementPolicy;
     private final ReadService reads;
+    private final WatchService watches;
 
     /** The timeout of a request that names none. */
     private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
@@ -83,7 +88,7 @@ final class Roles {
         snapshotSender = new SnapshotSender(context);
         snapshotReceiver = new SnapshotReceiver(context, learner, retention);
         overdueCheck = new OverdueCheck(context);
-        backgroundRepair = new BackgroundRepair(context, repairer, snapshotReceiver, retention, _ -> {});
+        backgroundRepair = new BackgroundRepair(context, repairer, snapshotReceiver, retention, this::advanceOutbox);
         recovered.dirtyReplicas().forEach(overdueCheck::scheduleCheck);
 
         forwarder = new Forwarder(context);
@@ -91,8 +96,13 @@ final class Roles {
         placementPolicy = new PlacementPolicy(context);
         ReaderPromotion promotion = new ReaderPromotion(context, leaderChoice, placementPolicy, this::submitCall);
         reads = new ReadService(context, currentReads, leaderChoice, forwarder, repairer, promotion);
-        writes = new WritePipeline(context, elections, replicator, currentReads, placementPolicy, evaluator);
-        router = new Router(context, leaderChoice, forwarder, reads, writes, repairer);
+        outboxes = new OutboxDispatcher(
+                new NodeOutboxHost(context, this::submitCall),
+                context.runtime().settings().capacity().maxBufferedBytes() / 2,
+                OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
+        writes = new WritePipeline(context, elections, replicator, currentReads, placementPolicy, evaluator, outboxes);
+        watches = new WatchService(context, leases, repairer);
+        router = new Router(context, leaderChoice, forwarder, reads, writes, watches, repairer);
         calls = new CallTable(context, router::routeCall);
     }
 
@@ -145,7 +155,17 @@ final class Roles {
             snapshotReceiver.advanceTransfer(replica);
             backgroundRepair.advanceRepair(replica);
         }
+        advanceOutbox(replica);
+        watches.advanceWatches(replica);
         overdueCheck.scheduleCheck(replica);
+    }
+
+    private void advanceOutbox(Replica replica) {
+        if (replica.getState().getOutboxMessageCount() > 0 && context.isLeading(replica)) {
+            outboxes.handleCommit(replica.getGroupId(), replica.getState());
+        } else {
+            outboxes.stopDelivery(replica.getGroupId());
+        }
     }
 
     /** Runs the periodic work. It visits only the groups that have work in progress. */
@@ -160,6 +180,7 @@ final class Roles {
         writes.retryWrites();
         currentReads.retryWaiters();
         reads.expirePins();
+        watches.expireWatches();
         snapshotReceiver.retryTransfers();
         overdueCheck.runDueChecks();
         backgroundRepair.resumeWork();

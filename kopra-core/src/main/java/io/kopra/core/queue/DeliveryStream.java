@@ -1,5 +1,7 @@
 package io.kopra.core.queue;
 
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.queue.OutboxReader.Payload;
@@ -17,6 +19,9 @@ final class DeliveryStream {
     private static final int MAX_WINDOW_MESSAGES = 1_024;
     private static final long MAX_WINDOW_BYTES = 2 << 20;
 
+    /** A stalled disk or process also causes timeouts, so one is not enough to make a dead letter. */
+    private static final int MAX_HANDLER_TIMEOUTS = 3;
+
     private final String receiverGroupId;
     private final ArrayDeque<MessageSequence> unacknowledgedSequences = new ArrayDeque<>(1);
 
@@ -33,6 +38,8 @@ final class DeliveryStream {
     private boolean isFailed;
     private int consecutiveFailureCount;
     private long oldestEnqueuedMillis;
+    private MessageSequence timedOutSequence = OutboxKeys.NO_SEQUENCE;
+    private int timeoutCount;
 
     /** Whether the stream waits for a read of payloads, or is part of one. */
     boolean isReading;
@@ -99,7 +106,9 @@ final class DeliveryStream {
                 .setSenderGroupId(senderGroupId)
                 .setSequence(payload.sequence())
                 .setMessage(payload.message().getMessage())
-                .setAuthority(payload.message().getAuthority());
+                .setAuthority(payload.message().getAuthority())
+                .setHasTimedOut(timeoutCount >= MAX_HANDLER_TIMEOUTS
+                        && payload.sequence().equals(timedOutSequence));
         if (!unacknowledgedSequences.isEmpty()) {
             delivery.setPredecessor(unacknowledgedSequences.getLast());
         }
@@ -110,10 +119,14 @@ final class DeliveryStream {
     }
 
     /** A success also acknowledges every earlier message; {@code onAcknowledged} receives each of them once. */
-    void finishDelivery(Payload payload, boolean isSuccess, Consumer<MessageSequence> onAcknowledged) {
+    void finishDelivery(Payload payload, Response response, Consumer<MessageSequence> onAcknowledged) {
         outstandingCallCount--;
         outstandingBytes -= payload.sizeBytes();
-        if (!isSuccess) {
+        if (response.getError().getCode() == ErrorCode.PROCEDURE_TIMEOUT) {
+            timeoutCount = payload.sequence().equals(timedOutSequence) ? timeoutCount + 1 : 1;
+            timedOutSequence = payload.sequence();
+        }
+        if (response.hasError()) {
             isFailed = true;
             return;
         }

@@ -29,17 +29,11 @@ public final class OutboxDispatcher {
     }
 
     /**
-     * Reports the committed state of a group that this node leads. Call it when that state changes, and from time to
-     * time for each group with a non-empty outbox, because the dispatcher forgets groups when it has too many.
+     * Reports the committed state of a group that this node leads and whose outbox is not empty. Call it when that
+     * state changes, and also from time to time, because the dispatcher forgets groups when it has too many.
      */
     public void handleCommit(String groupId, GroupState state) {
         Sender sender = senders.get(groupId);
-        if (state.getOutboxMessageCount() == 0) {
-            if (sender != null) {
-                closeSender(sender);
-            }
-            return;
-        }
         if (sender == null) {
             if (senders.size() >= maxSenderCount) {
                 return;
@@ -50,7 +44,8 @@ public final class OutboxDispatcher {
         sender.handleCommit(state);
     }
 
-    public void handleLeadershipLoss(String groupId) {
+    /** Forgets a group whose outbox is empty, or that this node no longer leads. */
+    public void stopDelivery(String groupId) {
         Sender sender = senders.get(groupId);
         if (sender != null) {
             closeSender(sender);

@@ -13,8 +13,8 @@ import java.util.List;
  * write may append nothing, so a cleanup call repeats the receipt later; it writes an entry only if a row remains.
  */
 final class ReceiptQueue {
-    /** How long a receipt waits for a write to carry it. */
-    static final long CLEANUP_DELAY_NANOS = 1_000_000_000;
+    /** How long a receipt waits for a write to carry it. A group whose outbox stays non-empty for a second is indexed. */
+    private static final long CLEANUP_DELAY_NANOS = 500_000_000;
 
     private static final int MAX_ATTACHED_RECEIPTS = 256;
     private static final int MAX_CLEANUP_RECEIPTS = 4_096;

@@ -257,7 +257,7 @@ final class Sender {
             finishRetry(stream);
             stream.finishDelivery(
                     payload,
-                    !response.hasError(),
+                    response,
                     sequence -> receipts.addReceipt(DeliveryReceipt.newBuilder()
                             .setReceiverGroupId(stream.getReceiverGroupId())
                             .setSequence(sequence)

@@ -65,12 +65,18 @@ public final class PendingCall {
 
     public void respond(Response response) {
         if (!isDone) {
-            isDone = true;
-            table.removeCall(this);
-            onResponse.accept(response.toBuilder()
-                    .setRequestId(getRequest().getRequestId())
-                    .build());
+            detachCall().accept(response);
         }
+    }
+
+    /** Takes the call out of the table, and returns its receiver. The caller must pass it exactly one response. */
+    public Consumer<Response> detachCall() {
+        isDone = true;
+        table.removeCall(this);
+        long requestId = getRequest().getRequestId();
+        Consumer<Response> receiver = onResponse;
+        return response ->
+                receiver.accept(response.toBuilder().setRequestId(requestId).build());
     }
 
     /** Responds with an error. The code becomes {@code OUTCOME_UNKNOWN} if the write may still take effect. */

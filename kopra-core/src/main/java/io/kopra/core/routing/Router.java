@@ -7,6 +7,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.read.ReadService;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.WritePipeline;
 
 /** Sends each admitted call to the part of this node, or to the other node, that serves it. */
@@ -16,6 +17,7 @@ public final class Router {
     private final Forwarder forwarder;
     private final ReadService reads;
     private final WritePipeline writes;
+    private final WatchService watches;
     private final Repairer repairer;
     private final LoadSampler loadSampler = new LoadSampler();
 
@@ -25,12 +27,14 @@ public final class Router {
             Forwarder forwarder,
             ReadService reads,
             WritePipeline writes,
+            WatchService watches,
             Repairer repairer) {
         this.context = context;
         this.leaderChoice = leaderChoice;
         this.forwarder = forwarder;
         this.reads = reads;
         this.writes = writes;
+        this.watches = watches;
         this.repairer = repairer;
     }
 
@@ -57,7 +61,7 @@ public final class Router {
         } else if (call.getRequest().hasRead()) {
             reads.serveRead(replica, voters, call);
         } else if (call.getRequest().hasWatch()) {
-            call.fail(ErrorCode.UNAVAILABLE, "Watch is not wired yet");
+            watches.serveWatch(replica, voters, call);
         } else {
             routeWrite(replica, voters, call);
         }

@@ -31,7 +31,10 @@ final class EntryBuilder {
     }
 
     MessageSequence createSequence(int index) {
-        return MessageSequence.newBuilder().setPosition(getPosition()).setIndex(index).build();
+        return MessageSequence.newBuilder()
+                .setPosition(getPosition())
+                .setIndex(index)
+                .build();
     }
 
     /** Returns the state after this entry, for modification. */

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluator {
     private static final RequestError RECEIVER_DELETED =
             KopraException.createError(ErrorCode.CONDITION_FAILED, "The receiving group is deleted");
+    private static final RequestError HANDLER_TIMED_OUT =
+            KopraException.createError(ErrorCode.PROCEDURE_TIMEOUT, "The message's handler timed out repeatedly");
 
     private final TransactionRecords transactionRecords;
     private final ActionExecutor actionExecutor;
@@ -144,7 +146,12 @@ public final class Evaluator {
                     KopraException.createError(ErrorCode.UNAVAILABLE, "The preceding message has not been applied"));
         }
         String groupId = call.getRequest().getGroupId();
-        RequestError error = context.state().getIsDeleted() ? RECEIVER_DELETED : refusal;
+        RequestError error = refusal;
+        if (context.state().getIsDeleted()) {
+            error = RECEIVER_DELETED;
+        } else if (delivery.getHasTimedOut()) {
+            error = HANDLER_TIMED_OUT;
+        }
         if (error == null) {
             try {
                 actionExecutor.executeMessage(delivery.getMessage(), groupId, delivery.getAuthority(), entry);

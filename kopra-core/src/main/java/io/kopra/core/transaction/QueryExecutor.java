@@ -3,9 +3,9 @@ package io.kopra.core.transaction;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.api.Mutations;
 import io.kopra.api.RowReader;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
@@ -30,8 +30,9 @@ public final class QueryExecutor {
                 case SCAN -> userRows.scanRows(query.getScan());
                 case SCAN_DEAD_LETTERS -> scanDeadLetters(query.getScanDeadLetters(), allRowSpaces);
                 case SCAN_STORED_ROWS -> scanStoredRows(query.getScanStoredRows(), allRowSpaces);
- case GET_STORED_STATE -> QueryResult.newBuilder().setValue(state.toByteString()).build();
- case KIND_NOT_SET -> throw new IllegalArgumentException("query has no kind");
+                case GET_STORED_STATE ->
+                    QueryResult.newBuilder().setValue(state.toByteString()).build();
+                case KIND_NOT_SET -> throw new IllegalArgumentException("query has no kind");
             };
             results.add(result);
             // One page is always returned, so that a dead letter of the largest size can be read.

@@ -31,7 +31,8 @@ final class Restores {
     static ByteString applyChunk(RestoreChunk chunk, EntryBuilder entry) {
         GroupState state = entry.getContext().state();
         ByteString progress = entry.readValue(RowSpace.RESTORE, PROGRESS_KEY);
-        if (chunk.getChunkIndex() != 0 && !encodeProgress(chunk, chunk.getChunkIndex()).equals(progress)) {
+        if (chunk.getChunkIndex() != 0
+                && !encodeProgress(chunk, chunk.getChunkIndex()).equals(progress)) {
             throw new KopraException(
                     ErrorCode.CONDITION_FAILED,
                     "The group does not expect chunk %d of this restore: another restore or a delete has intervened"
@@ -67,7 +68,8 @@ final class Restores {
 
     /** Messages and dead letters get new sequences, and keep the authority of their first sender. */
     static ByteString importRows(ImportRows request, Authority callerAuthority, EntryBuilder entry) {
-        if (!callerAuthority.getIsPrivileged() || !callerAuthority.getGroupPrefix().isEmpty()) {
+        if (!callerAuthority.getIsPrivileged()
+                || !callerAuthority.getGroupPrefix().isEmpty()) {
             throw new KopraException(ErrorCode.PERMISSION_DENIED, "ImportRows requires an admin certificate");
         }
         Limits.checkLimit("Imported row count", request.getRowsCount(), Limits.MAX_MESSAGES);

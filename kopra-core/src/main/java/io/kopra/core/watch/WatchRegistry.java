@@ -41,10 +41,6 @@ public final class WatchRegistry {
         return firstWatches.containsKey(groupId);
     }
 
-    public boolean hasResponses() {
-        return !answeredWatches.isEmpty();
-    }
-
     /** Responds now from the history if the replica is past {@code afterPosition}; otherwise waits. */
     public void addWatch(
             String groupId, long afterPosition, LogEnd logEnd, long deadlineNanos, Consumer<Response> onResponse) {

@@ -24,8 +24,14 @@ final class EvaluationJob {
     /** {@code entry} is null if the write appends nothing. */
     record Result(Response response, @Nullable Entry entry) {}
 
-    /** A write to evaluate. If {@code refusal} is set, the leader has already decided against it. */
-    record Input(PendingCall call, @Nullable RequestError refusal) {}
+    /**
+     * A write to evaluate.
+     *
+     * @param extendedCall the call, with the delivery receipts that ride on it
+     * @param refusal set if the leader has already decided against the write
+     */
+    record Input(
+            PendingCall call, Call extendedCall, @Nullable RequestError refusal) {}
 
     private final Evaluator evaluator;
     private final List<Input> inputs;
@@ -83,7 +89,7 @@ final class EvaluationJob {
     }
 
     private Result evaluateCall(Input input, EvaluationContext context) {
-        Call call = input.call().getCall();
+        Call call = input.extendedCall();
         Evaluation evaluation = input.refusal() == null
                 ? evaluator.evaluateCall(call, context)
                 : evaluator.refuseCall(call, context, input.refusal());

@@ -15,6 +15,7 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
@@ -45,6 +46,7 @@ public final class WritePipeline {
     private final CurrentReads currentReads;
     private final PlacementPolicy policy;
     private final Evaluator evaluator;
+    private final OutboxDispatcher outboxes;
     private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
 
     public WritePipeline(
@@ -53,13 +55,15 @@ public final class WritePipeline {
             Replicator replicator,
             CurrentReads currentReads,
             PlacementPolicy policy,
-            Evaluator evaluator) {
+            Evaluator evaluator,
+            OutboxDispatcher outboxes) {
         this.context = context;
         this.elections = elections;
         this.replicator = replicator;
         this.currentReads = currentReads;
         this.policy = policy;
         this.evaluator = evaluator;
+        this.outboxes = outboxes;
     }
 
     /** Queues a write for a group that this node should lead, and starts an election if it does not. */
@@ -203,9 +207,9 @@ public final class WritePipeline {
         return policy.choosePlacement(replica, voters);
     }
 
-    private static void addInput(List<EvaluationJob.Input> inputs, PendingCall call, @Nullable RequestError refusal) {
+    private void addInput(List<EvaluationJob.Input> inputs, PendingCall call, @Nullable RequestError refusal) {
         call.setMayTakeEffect(true);
-        inputs.add(new EvaluationJob.Input(call, refusal));
+        inputs.add(new EvaluationJob.Input(call, outboxes.attachReceipts(call.getCall()), refusal));
     }
 
     private void proposePlacement(Replica replica, VoterSet voters, WriteQueue queue, PendingCall call) {

@@ -1,11 +1,42 @@
 package io.kopra.core.transaction;
 
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createCommit;
+import static io.kopra.core.transaction.TestCalls.createId;
+import static io.kopra.core.transaction.TestCalls.createProcedureCommit;
+import static io.kopra.core.transaction.TestCalls.createPut;
+import static io.kopra.core.transaction.TestCalls.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Key;
+import io.kopra.api.KopraException;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.proto.Call;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class TransactionIdsTest {
-    private static final long WINDOW_MILLIS = NodeSettings.Timing.DEFAULT.deduplicationWindow().toMillis();
+    private static final long WINDOW_MILLIS =
+            NodeSettings.Timing.DEFAULT.deduplicationWindow().toMillis();
     private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
 
-    private final TestGroup group = new TestGroup((transaction, argument) ->
-            encodeText(Long.toString(transaction.addLong(Key.fromText("count"), 1))));
+    private final TestGroup group = new TestGroup(
+            (transaction, argument) -> encodeText(Long.toString(transaction.addLong(Key.fromText("count"), 1))));
 
     @Test
     void commitsOptimisticTransactionWithoutReadingTheStore() {
@@ -32,10 +63,11 @@ class TransactionIdsTest {
 
     @Test
     void recordsRefusedResendSoThatDelayedFirstCopyCannotCommit() {
-        CommitRequest.Builder commit = createCommit().setConditionalWrite(new ConditionalWriteBuilder()
-                .requireRowEquals(Key.fromText("key"), encodeText("value"))
-                .putValue(Key.fromText("effect"), encodeText("applied"))
-                .build());
+        CommitRequest.Builder commit = createCommit()
+                .setConditionalWrite(new ConditionalWriteBuilder()
+                        .requireValue(Key.fromText("key"), encodeText("value"))
+                        .putValue(Key.fromText("effect"), encodeText("applied"))
+                        .build());
         Call firstCopy = createCall(commit);
         Response refusal = group.submitCall(createCall(commit.setIsResend(true)));
         group.submitCall(createCall(createPut("key", "value")));
@@ -54,7 +86,8 @@ class TransactionIdsTest {
         assertThat(group.getPosition()).isEqualTo(1);
         assertThat(group.submitCall(firstCopy)).isEqualTo(refusal);
 
-        Response lateResponse = group.submitCall(createCall(createPut("key", "value").setBasePosition(0).setIsResend(true)));
+        Response lateResponse = group.submitCall(
+                createCall(createPut("key", "value").setBasePosition(0).setIsResend(true)));
         assertThat(lateResponse.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
         assertThat(group.getPosition()).isEqualTo(1);
     }
@@ -74,7 +107,8 @@ class TransactionIdsTest {
     @Test
     void deletesExpiredIdsOccasionallyAndKeepsNamedOnes() {
         Call expiringCall = createCall(createProcedureCommit("").setIsResend(true));
-        Call namedCall = createCall(createProcedureCommit("").setTransactionId(TransactionId.fromName("import").bytes()));
+        Call namedCall = createCall(createProcedureCommit("")
+                .setTransactionId(TransactionId.fromName("import").bytes()));
         group.submitCall(expiringCall);
         Response namedResponse = group.submitCall(namedCall);
         commitForMillis(10 * WINDOW_MILLIS, 0);
@@ -82,7 +116,9 @@ class TransactionIdsTest {
         assertThat(group.submitCall(expiringCall).getError().getCode()).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
         assertThat(group.submitCall(namedCall)).isEqualTo(namedResponse);
         assertThat(group.listStoredRows(RowSpace.TRANSACTION_IDS)).hasSizeBetween(600, 902);
-        assertThat(group.log.stream().flatMap(effects -> effects.getMutationsList().stream()).filter(Mutation::hasDeleteRange))
+        assertThat(group.log.stream()
+                        .flatMap(effects -> effects.getMutationsList().stream())
+                        .filter(Mutation::hasDeleteRange))
                 .hasSizeBetween(30, 40);
     }
 
@@ -92,7 +128,9 @@ class TransactionIdsTest {
         long leaderStepMillis = ("-0+".indexOf(leaderAndClientSigns.charAt(0)) - 1) * YEAR_MILLIS;
         long clientStepMillis = ("-0+".indexOf(leaderAndClientSigns.charAt(1)) - 1) * YEAR_MILLIS;
         commitForMillis(2 * WINDOW_MILLIS, 0);
-        Call call = createCall(createProcedureCommit("").setTransactionId(createId(group.wallMillis)).setIsResend(true));
+        Call call = createCall(createProcedureCommit("")
+                .setTransactionId(createId(group.wallMillis))
+                .setIsResend(true));
         Response firstResponse = group.submitCall(call);
 
         group.wallMillis += leaderStepMillis;
@@ -119,7 +157,8 @@ class TransactionIdsTest {
             CommitRequest.Builder commit = sentCommits.get(Math.max(0, step - random.nextInt(300)));
             Response response = group.submitCall(createCall(commit.setIsResend(random.nextBoolean())));
             if (!response.hasError()) {
-                assertThat(firstResponses.computeIfAbsent(commit.getTransactionId(), id -> response)).isEqualTo(response);
+                assertThat(firstResponses.computeIfAbsent(commit.getTransactionId(), id -> response))
+                        .isEqualTo(response);
             }
         }
         assertThat(group.getPosition()).isEqualTo(firstResponses.size()).isPositive();
@@ -134,7 +173,8 @@ class TransactionIdsTest {
     private void commitForMillis(long durationMillis, long clientSkewMillis) {
         for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 1_000) {
             group.wallMillis += 1_000;
-            CommitRequest.Builder commit = createPut("key", "value").setTransactionId(createId(group.wallMillis + clientSkewMillis));
+            CommitRequest.Builder commit =
+                    createPut("key", "value").setTransactionId(createId(group.wallMillis + clientSkewMillis));
             Response response = group.submitCall(createCall(commit));
             if (response.getError().getCode() == ErrorCode.TRANSACTION_ID_TOO_OLD) {
                 commit.setTransactionId(createId(response.getError().getMinTransactionTimeMillis()));

@@ -1,0 +1,110 @@
+package io.kopra.core.watch;
+
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Response;
+import io.kopra.core.NodeContext;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.catchup.Repairer;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.routing.CallTable;
+import io.kopra.core.routing.PendingCall;
+import java.util.function.Consumer;
+
+/** Serves watch requests from this node's replicas, whether they are full or witnesses. */
+public final class WatchService {
+    /** The limit is otherwise half of the cache's capacity in groups, which follows the heap size. */
+    private static final int MIN_WATCH_LIMIT = 1_000;
+
+    private static final String NO_MAJORITY_MESSAGE = "The node cannot reach a majority of the group's voters";
+
+    private final NodeContext context;
+    private final LeaseHolder leases;
+    private final Repairer repairer;
+    private final WatchRegistry registry;
+
+    public WatchService(NodeContext context, LeaseHolder leases, Repairer repairer) {
+        this.context = context;
+        this.leases = leases;
+        this.repairer = repairer;
+        NodeSettings.Capacity capacity = context.runtime().settings().capacity();
+        ChangeHistory history = new ChangeHistory(
+                capacity.watchHistoryBytes(), context.runtime().environment().random());
+        registry = new WatchRegistry(history, Math.max(MIN_WATCH_LIMIT, capacity.maxCachedGroups() / 2));
+        context.replicas()
+                .addCommitListener((replica, entry) -> replica.setHistoryOffset(registry.handleCommit(
+                        replica.getGroupId(),
+                        replica.getCommitPosition(),
+                        replica.getHistoryOffset(),
+                        entry.getEffects())));
+    }
+
+    public void serveWatch(Replica replica, VoterSet voters, PendingCall call) {
+        if (!voters.hasLiveMajority()) {
+            CallTable.failWithoutMajority(call, voters);
+            return;
+        }
+        long afterPosition = call.getRequest().getWatch().getAfterPosition();
+        long deadlineNanos = call.getOrigin().deadlineNanos();
+        Consumer<Response> onResponse = call.detachCall();
+        if (isBehind(replica, afterPosition) || !leases.hasMajorityGrant(voters)) {
+            // Here, "no change" would hide commits for as long as the replica stays behind.
+            deadlineNanos = Math.min(
+                    deadlineNanos,
+                    context.getNowNanos() + context.getIntervals().leaseNanos());
+            onResponse = requireProgress(afterPosition, onResponse);
+        }
+        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(replica.getCommitPosition(), replica.getHistoryOffset());
+        registry.addWatch(replica.getGroupId(), afterPosition, logEnd, deadlineNanos, onResponse);
+        repairIfBehind(replica);
+    }
+
+    /** Sends what the replica's watches have collected, and repairs it ahead of unwatched groups. */
+    public void advanceWatches(Replica replica) {
+        if (registry.isWatched(replica.getGroupId())) {
+            registry.handleCommitPosition(replica.getGroupId(), replica.getCommitPosition());
+            repairIfBehind(replica);
+            registry.sendResponses(context.getNowNanos());
+        }
+    }
+
+    /** Called once per tick. It visits the watches that do not time out only while some shard lacks a majority. */
+    public void expireWatches() {
+        if (registry.getWatchCount() == 0) {
+            return;
+        }
+        Topology topology = context.topology();
+        if (!topology.listVoterSets().stream().allMatch(VoterSet::hasLiveMajority)) {
+            registry.failWatches(
+                    groupId -> {
+                        VoterSet voters = topology.findVotersIfVoting(topology.computeShard(groupId));
+                        return voters != null && !voters.hasLiveMajority();
+                    },
+                    ErrorCode.NO_MAJORITY,
+                    NO_MAJORITY_MESSAGE);
+        }
+        // Responding before the deadline lets the caller tell an idle group from a dead node.
+        registry.sendResponses(context.getNowNanos() + context.getIntervals().getTickNanos());
+    }
+
+    private void repairIfBehind(Replica replica) {
+        if (isBehind(replica, replica.getCommitPosition()) && !context.isDiskFull()) {
+            repairer.repairReplica(replica);
+        }
+    }
+
+    private static boolean isBehind(Replica replica, long position) {
+        Mark mark = replica.getMark();
+        return mark != null && mark.getPosition() > position;
+    }
+
+    private static Consumer<Response> requireProgress(long afterPosition, Consumer<Response> onResponse) {
+        return response -> onResponse.accept(
+                response.hasError() || response.getPosition() > afterPosition
+                        ? response
+                        : PendingCall.createErrorResponse(ErrorCode.UNAVAILABLE, "The replica is catching up"));
+    }
+}

@@ -47,10 +47,7 @@ final class RocksOptions implements AutoCloseable {
     private final long memtableBytes;
 
     RocksOptions(long memoryBytes) throws RocksDBException {
-        this.cache = registerResource(
-                Alternatives.isSelected("lru")
-                        ? new org.rocksdb.LRUCache(memoryBytes, -1, false, 0.5)
-                        : new HyperClockCache(memoryBytes, 0, -1, false));
+        this.cache = registerResource(new HyperClockCache(memoryBytes, 0, -1, false));
         this.fileManager = registerResource(new SstFileManager(Env.getDefault()));
         this.memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
     }
@@ -60,7 +57,6 @@ final class RocksOptions implements AutoCloseable {
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setAtomicFlush(true)
-                .setUseDirectIoForFlushAndCompaction(Alternatives.isSelected("direct"))
                 // Memtables are charged to the block cache, which shrinks as they grow.
                 .setWriteBufferManager(registerResource(new WriteBufferManager(2 * memtableBytes, cache)))
                 .setAllowConcurrentMemtableWrite(false)
@@ -90,7 +86,7 @@ final class RocksOptions implements AutoCloseable {
     }
 
     static boolean hasPrefixFilter(Table table) {
-        return !Alternatives.isSelected("noprefix") && (table == Table.ROWS || table == Table.ENTRIES);
+        return table == Table.ROWS || table == Table.ENTRIES;
     }
 
     /** Includes the outputs of running compactions, and obsolete files that are not deleted yet. */
@@ -121,7 +117,6 @@ final class RocksOptions implements AutoCloseable {
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
-        Alternatives.adjustTable(options, memtableBytes);
         return hasPrefixFilter(table) ? options.useCappedPrefixExtractor(PREFIX_BYTES) : options;
     }
 
@@ -130,11 +125,9 @@ final class RocksOptions implements AutoCloseable {
         // The Java binding has no setter for max_read_amp, the number of sorted runs that forces a merge.
         return parseOptions(
                         "compaction_options_universal",
-                        Alternatives.isSelected("runs6")
-                                ? "{min_merge_width=3;size_ratio=20;max_read_amp=6}"
-                                : "{min_merge_width=4;size_ratio=20;max_read_amp=12;max_size_amplification_percent=200}")
+                        "{min_merge_width=4;size_ratio=20;max_read_amp=12;max_size_amplification_percent=200}")
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                .setLevel0FileNumCompactionTrigger(Alternatives.isSelected("trigger8") ? 8 : 4)
+                .setLevel0FileNumCompactionTrigger(4)
                 .setLevel0SlowdownWritesTrigger(30)
                 .setLevel0StopWritesTrigger(40);
     }
@@ -156,7 +149,7 @@ final class RocksOptions implements AutoCloseable {
 
     /** Indexes and filters are partitioned: a whole one that does not fit the cache would be read for every lookup. */
     private BlockBasedTableConfig createTableFormat() {
-        return Alternatives.adjustFormat(new BlockBasedTableConfig()
+        return new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setBlockSize(8 << 10)
                 .setFilterPolicy(registerResource(new BloomFilter(10)))
@@ -164,7 +157,7 @@ final class RocksOptions implements AutoCloseable {
                 .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
-                .setPinL0FilterAndIndexBlocksInCache(true));
+                .setPinL0FilterAndIndexBlocksInCache(true);
     }
 
     private <T extends AbstractNativeReference> T registerResource(T resource) {

@@ -57,9 +57,6 @@ final class WriteSet {
 
     /** Returns, in key order, the last write to each key unless a later range delete covers it. */
     List<PointWrite> computeSurvivingWrites() {
-        if (Alternatives.isSelected("unsorted") && rangeDeletes.isEmpty()) {
-            return pointWrites;
-        }
         // The sort is stable, so the writes to one key stay in order.
         pointWrites.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
         List<RangeDelete> deletes = sortRangeDeletes();

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -21,11 +20,6 @@ import java.util.function.Consumer;
 
 /** The production storage: a WAL and a RocksDB store in a {@link DataDirectory}. */
 public final class DiskStorage implements Storage, Closeable {
-    /** Opening the store writes a few small files. On a disk with no space left, deleting this file makes room. */
-    private static final String BALLAST_FILE = "ballast";
-
-    private static final int BALLAST_BYTES = 4 << 20;
-
     private static final Duration RECLAMATION_INTERVAL = Duration.ofSeconds(5);
 
     /** The pause after a reclamation pass is at least this many times as long as the pass, unless the disk is full. */
@@ -35,14 +29,21 @@ public final class DiskStorage implements Storage, Closeable {
     private final StorageEngine engine;
     private final DiskSpaceMonitor diskSpace;
     private final StoragePipeline pipeline;
+    private final BallastFile ballast;
     private final Thread reclamationThread;
     private final CountDownLatch closeSignal = new CountDownLatch(1);
 
-    private DiskStorage(RocksStore store, StorageEngine engine, DiskSpaceMonitor diskSpace, StoragePipeline pipeline) {
+    private DiskStorage(
+            RocksStore store,
+            StorageEngine engine,
+            DiskSpaceMonitor diskSpace,
+            StoragePipeline pipeline,
+            BallastFile ballast) {
         this.store = store;
         this.engine = engine;
         this.diskSpace = diskSpace;
         this.pipeline = pipeline;
+        this.ballast = ballast;
         this.reclamationThread = pipeline.createThread("kopra-space-reclamation", this::reclaimSpace);
     }
 
@@ -62,7 +63,8 @@ public final class DiskStorage implements Storage, Closeable {
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         FileStore disk = Files.getFileStore(directory.getPath());
-        adjustBallast(directory.getPath().resolve(BALLAST_FILE), disk.getUsableSpace());
+        BallastFile ballast = new BallastFile(directory);
+        ballast.releaseIfNeeded(disk.getUsableSpace());
         RocksLibrary.loadLibrary(directory.getPath());
         RocksStore store = RocksStore.open(directory.createStoreDirectory(), settings.memoryBytes());
         try {
@@ -77,18 +79,10 @@ public final class DiskStorage implements Storage, Closeable {
                     new SecureRandom().nextLong());
             StoragePipeline pipeline = new StoragePipeline(engine, diskSpace, loopExecutor, fatalErrorHandler);
             store.setReadFailureListener(pipeline::reportFailure);
-            return new DiskStorage(store, engine, diskSpace, pipeline);
+            return new DiskStorage(store, engine, diskSpace, pipeline, ballast);
         } catch (IOException | RuntimeException e) {
             store.close();
             throw e;
-        }
-    }
-
-    private static void adjustBallast(Path file, long freeBytes) throws IOException {
-        if (freeBytes < BALLAST_BYTES) {
-            Files.deleteIfExists(file);
-        } else if (freeBytes > 8L * BALLAST_BYTES && !(Files.exists(file) && Files.size(file) == BALLAST_BYTES)) {
-            Files.write(file, new byte[BALLAST_BYTES]);
         }
     }
 
@@ -109,6 +103,7 @@ public final class DiskStorage implements Storage, Closeable {
         while (!closeSignal.await(
                 RECLAMATION_INTERVAL.toNanos() + passNanos * (isDiskFull() ? 1 : RECLAMATION_PAUSE_FACTOR),
                 TimeUnit.NANOSECONDS)) {
+            ballast.restoreIfPossible(diskSpace.getFreeBytes());
             long startNanos = System.nanoTime();
             store.reclaimSpace(isDiskFull());
             passNanos = System.nanoTime() - startNanos;

@@ -108,6 +108,15 @@ public final class Repairer {
                 replicator.resendEntries(replica, site, replica.getCommitPosition() + 1, lane);
             }
         } else if (isUndecided) {
+            // The leader answers this node, which need not pass anything on, so the sender must learn whom to ask.
+            if (Ballots.isHigher(replica.getPromisedBallot(), fetch.getPromisedBallot())) {
+                context.sendMessage(
+                        replica,
+                        site,
+                        context.createMessage(replica)
+                                .setRejected(replica.getPromisedBallot())
+                                .build());
+            }
             context.replicas().logMarkIfBehind(replica, fetch.getUnresolved());
             startRepair(replica, fetch.getIsBackground(), fetch.getDeclinedSites(), fetch.getUnresolved());
         }

@@ -1,0 +1,220 @@
+package io.kopra.core.transaction;
+
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createCommit;
+import static io.kopra.core.transaction.TestCalls.createGroupDelete;
+import static io.kopra.core.transaction.TestCalls.createProcedureCommit;
+import static io.kopra.core.transaction.TestCalls.createPut;
+import static io.kopra.core.transaction.TestCalls.createRestoreChunk;
+import static io.kopra.core.transaction.TestCalls.createSend;
+import static io.kopra.core.transaction.TestCalls.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Key;
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
+import io.kopra.api.Shards;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.ConditionalWriteResult;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ImportRows;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Writes;
+import io.kopra.core.InvariantViolationError;
+import io.kopra.core.proto.Call;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EvaluatorTest {
+    private static final Key KEY = Key.fromText("key");
+    private static final ByteString VALUE = encodeText("value");
+
+    @Test
+    void commitsOnlyAtTheNextPosition() {
+        TestGroup group = new TestGroup();
+        group.submitCall(createCall(createPut("a", "1")));
+        for (long basePosition : new long[] {0, 2}) {
+            Response response = group.submitCall(createCall(createPut("b", "2").setBasePosition(basePosition)));
+            assertThat(response.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
+            assertThat(response.getPosition()).isEqualTo(1);
+        }
+        assertThat(group.submitCall(createCall(createPut("c", "3").setBasePosition(1)))
+                        .getPosition())
+                .isEqualTo(2);
+        assertThat(group.listUserRows()).containsExactly("a=1", "c=3");
+    }
+
+    @Test
+    void usesAllocatedNumbersAndElseSteps() throws InvalidProtocolBufferException {
+        TestGroup group = new TestGroup();
+        Key prefix = Key.fromElements("row");
+        ConditionalWrite write = new ConditionalWriteBuilder()
+                .requireEmptyRange(prefix.getPrefixRange())
+                .addLong(KEY, 7)
+                .putNumberedRow(prefix, 0, VALUE)
+                .beginElseBranch()
+                .addLong(KEY, -1)
+                .build();
+        ConditionalWriteResult first = ConditionalWriteResult.parseFrom(
+                group.submitCall(createCall(createCommit().setConditionalWrite(write)))
+                        .getResult());
+        ConditionalWriteResult second = ConditionalWriteResult.parseFrom(
+                group.submitCall(createCall(createCommit().setConditionalWrite(write)))
+                        .getResult());
+
+        assertThat(first.getIsConditionTrue()).isTrue();
+        assertThat(second.getIsConditionTrue()).isFalse();
+        assertThat(second.getNumbersList()).containsExactly(6L);
+        assertThat(group.executeQuery(Query.newBuilder()
+                                .setGet(prefix.appendElements(7L).bytes()))
+                        .getValue())
+                .isEqualTo(VALUE);
+    }
+
+    @Test
+    void refusesOnlyTheCallOfAFailingProcedure() {
+        TestGroup group = new TestGroup((transaction, argument) -> {
+            transaction.putValue(KEY, argument);
+            return switch (argument.toStringUtf8()) {
+                case "overflow" -> recurseForever(transaction);
+                case "retryable" -> throw new KopraException(ErrorCode.OUTCOME_UNKNOWN, "x".repeat(1 << 20));
+                case "error" -> throw new NoClassDefFoundError();
+                case "null" -> null;
+                default -> argument;
+            };
+        });
+        for (String argument : List.of("overflow", "retryable", "error", "null")) {
+            RequestError error = group.submitCall(createCall(createProcedureCommit(argument)))
+                    .getError();
+            assertThat(error.getCode()).as(argument).isEqualTo(ErrorCode.PROCEDURE_FAILED);
+            assertThat(error.getMessage()).hasSizeLessThan(2_000);
+        }
+        assertThat(group.getPosition()).isZero();
+        assertThat(group.submitCall(createCall(createProcedureCommit("valid"))).getPosition())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void stopsOnStoreFailureThatTheProcedureCatches() {
+        TestGroup group = new TestGroup((transaction, argument) -> {
+            try {
+                return transaction.getValue(KEY);
+            } catch (RuntimeException exception) {
+                return argument;
+            }
+        });
+        group.readFailure = new IllegalStateException("checksum mismatch");
+        assertThatThrownBy(() -> group.submitCall(createCall(createProcedureCommit(""))))
+                .isInstanceOf(InvariantViolationError.class)
+                .hasCause(group.readFailure);
+    }
+
+    @Test
+    void appliesLimitsToProcedureWritesAndResults() {
+        ByteString largestValue = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+        TestGroup group = new TestGroup((transaction, argument) -> {
+            if (argument.isEmpty()) {
+                return largestValue.concat(VALUE);
+            }
+            for (long index = 0; index < 17; index++) {
+                transaction.putValue(Key.fromElements(index), largestValue);
+            }
+            return argument;
+        });
+        for (String argument : List.of("", "write")) {
+            assertThat(group.submitCall(createCall(createProcedureCommit(argument)))
+                            .getError()
+                            .getCode())
+                    .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        }
+    }
+
+    @Test
+    void limitsTheTotalSizeOfARead() {
+        TestGroup group = new TestGroup();
+        group.submitCall(createCall(createPut("key", "x".repeat(Limits.MAX_VALUE_BYTES))));
+        Query query = Query.newBuilder().setGet(KEY.bytes()).build();
+        assertThat(QueryExecutor.executeQueries(Collections.nCopies(16, query), group.state, group))
+                .hasSize(16);
+        assertThatThrownBy(() -> QueryExecutor.executeQueries(Collections.nCopies(17, query), group.state, group))
+                .hasMessageContaining("LIMIT_EXCEEDED");
+    }
+
+    @Test
+    void refusesReceiversOutsideTheCallersAuthority() {
+        TestGroup group = new TestGroup();
+        Call otherTenant = createCall(createSend("", List.of("tenant/a", "other/b"))).toBuilder()
+                .setGroupPrefix("tenant/")
+                .build();
+        Call systemGroup = createCall(createSend("", List.of(Shards.SYSTEM_GROUP_PREFIX + "map")));
+        Call unprivilegedImport = createCall(createCommit().setImportRows(ImportRows.getDefaultInstance()));
+        for (Call call : List.of(otherTenant, systemGroup, unprivilegedImport)) {
+            assertThat(group.submitCall(call).getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+        }
+        assertThat(group.getPosition()).isZero();
+    }
+
+    @Test
+    void deletesOnlyUserRowsAndRecreatesOnWrite() {
+        TestGroup group = new TestGroup();
+        Call put = createCall(createPut("a", "1"));
+        group.submitCall(put);
+        group.submitCall(createCall(createSend("", List.of("receiver"))));
+        group.submitCall(createCall(createGroupDelete()));
+
+        assertThat(group.submitCall(put).getPosition()).isEqualTo(1);
+        assertThat(group.listUserRows()).isEmpty();
+        assertThat(group.state.getIsDeleted()).isTrue();
+        assertThat(group.listStoredRows(RowSpace.OUTBOX_MESSAGES)).hasSize(1);
+        assertThat(group.submitCall(createCall(createPut("b", "2"))).getPosition())
+                .isEqualTo(4);
+        assertThat(group.state.getIsDeleted()).isFalse();
+    }
+
+    @Test
+    void switchesToStagedRowsInOneEntry() {
+        TestGroup group = new TestGroup();
+        group.submitCall(createCall(createRestoreChunk(1, 0, "abandoned", false)));
+        group.submitCall(createCall(createRestoreChunk(2, 0, "a", false)));
+        group.submitCall(createCall(createPut("live", "1")));
+        assertThat(group.submitCall(createCall(createRestoreChunk(1, 1, "abandoned", true)))
+                        .getError()
+                        .getCode())
+                .isEqualTo(ErrorCode.CONDITION_FAILED);
+        assertThat(group.listUserRows()).containsExactly("live=1");
+
+        group.submitCall(createCall(createRestoreChunk(2, 1, "b", true)));
+        group.submitCall(createCall(createPut("c", "2")));
+        assertThat(group.listUserRows()).containsExactly("a=restored", "b=restored", "c=2");
+        assertThat(group.listStoredRows(RowSpace.getStagingSpace(group.state))).isEmpty();
+
+        group.submitCall(createCall(createRestoreChunk(3, 0, "staged", false)));
+        group.submitCall(createCall(createGroupDelete()));
+        assertThat(group.listStoredRows(RowSpace.USER)).isEmpty();
+        assertThat(group.listStoredRows(RowSpace.USER_ALTERNATE)).isEmpty();
+    }
+
+    @Test
+    void allowsOnlyDeletesOnAFullDisk() {
+        Writes deletes = Writes.newBuilder()
+                .addMutations(Mutations.createDelete(KEY.bytes()))
+                .build();
+        assertThat(List.of(createCommit().setWrites(deletes), createGroupDelete()))
+                .allMatch(commit -> Evaluator.isDeleteOnly(createCall(commit)));
+        assertThat(List.of(createPut("a", "1"), createSend("", List.of("b")), createProcedureCommit("")))
+                .noneMatch(commit -> Evaluator.isDeleteOnly(createCall(commit)));
+    }
+
+    private static ByteString recurseForever(Transaction transaction) {
+        return transaction.getValue(Key.fromText("absent")) == null ? recurseForever(transaction) : VALUE;
+    }
+}

@@ -1,0 +1,146 @@
+package io.kopra.core.watch;
+
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createGroupDelete;
+import static io.kopra.core.transaction.TestCalls.createPut;
+import static io.kopra.core.transaction.TestCalls.createRestoreChunk;
+import static io.kopra.core.transaction.TestCalls.createSend;
+import static io.kopra.core.transaction.TestCalls.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.Change;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Response;
+import io.kopra.core.transaction.TestCalls;
+import io.kopra.core.transaction.TestGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class WatchRegistryTest {
+    private static final String GROUP_ID = TestCalls.GROUP_ID;
+    private static final long DEADLINE_NANOS = 1_000;
+
+    private final WatchRegistry registry = new WatchRegistry(new ChangeHistory(4_096, new Random(1)), 3);
+    private final TestGroup group = new TestGroup();
+    private final List<Response> responses = new ArrayList<>();
+    private long historyOffset;
+
+    @Test
+    void showsTheSameUserMutationsLiveAndFromHistory() {
+        addWatch(0);
+        commitEntry(createPut("a", "1"));
+        commitEntry(createSend("", List.of("receiver")));
+        commitEntry(createRestoreChunk(1, 0, "staged", false));
+        commitEntry(createPut("b", "2"));
+        registry.sendResponses(0);
+        addWatch(0);
+
+        Response expected = Response.newBuilder()
+                .setPosition(4)
+                .addChanges(createChange(1, Mutations.createPut(encodeText("a"), encodeText("1"))))
+                .addChanges(createChange(4, Mutations.createPut(encodeText("b"), encodeText("2"))))
+                .build();
+        assertThat(responses).containsExactly(expected, expected);
+    }
+
+    @Test
+    void showsGroupDeleteAsDeleteOfAllKeys() {
+        commitEntry(createGroupDelete());
+        addWatch(0);
+        assertThat(responses.getFirst().getChangesList())
+                .containsExactly(createChange(1, Mutations.createDeleteRange(KeyRanges.ALL_KEYS)));
+    }
+
+    @Test
+    void givesWaitingWatchAnEntryThatTheHistoryCannotHold() {
+        commitEntry(createPut("a", "1"));
+        addWatch(1);
+        commitEntry(createPut("b", "2"));
+        commitEntry(createPut("large", "x".repeat(10_000)));
+        registry.sendResponses(0);
+        addWatch(1);
+
+        assertThat(responses.get(0).getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(2L, 3L);
+        assertThat(responses.get(1).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @Test
+    void reportsSkippedPositionsAndRestores() {
+        addWatch(0);
+        addWatch(1);
+        group.submitCall(createCall(createPut("skipped", "1")));
+        registry.handleCommitPosition(GROUP_ID, 1);
+        commitEntry(createPut("a", "1"));
+        commitEntry(createRestoreChunk(1, 0, "key", true));
+        commitEntry(createPut("b", "2"));
+        registry.sendResponses(0);
+        addWatch(0);
+        addWatch(2);
+        addWatch(3);
+
+        assertThat(responses)
+                .extracting(
+                        response -> response.hasError() ? response.getError().getCode() : response.getPosition())
+                .containsExactly(
+                        ErrorCode.POSITION_TOO_OLD, 2L, ErrorCode.POSITION_TOO_OLD, ErrorCode.POSITION_TOO_OLD, 4L);
+    }
+
+    @Test
+    void waitsAtLaggingReplicaUntilItPassesTheWatchedPosition() {
+        addWatch(1);
+        commitEntry(createPut("a", "1"));
+        registry.sendResponses(0);
+        assertThat(responses).isEmpty();
+        commitEntry(createPut("b", "2"));
+        registry.sendResponses(0);
+        assertThat(responses.getFirst().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(2L);
+    }
+
+    @Test
+    void endsEachWatchOnceByLimitFailureOrTimeout() {
+        addWatch(0);
+        addWatch(0);
+        registry.addWatch("other", 0, new WatchRegistry.LogEnd(0, 0), DEADLINE_NANOS, responses::add);
+        addWatch(0);
+        registry.failWatches("other"::equals, ErrorCode.NO_MAJORITY, "test");
+        registry.sendResponses(DEADLINE_NANOS);
+
+        assertThat(responses)
+                .extracting(response -> response.getError().getCode())
+                .containsExactly(
+                        ErrorCode.OVERLOADED,
+                        ErrorCode.NO_MAJORITY,
+                        ErrorCode.ERROR_CODE_UNSPECIFIED,
+                        ErrorCode.ERROR_CODE_UNSPECIFIED);
+        assertThat(registry.getWatchCount()).isZero();
+        assertThat(registry.isWatched(GROUP_ID)).isFalse();
+    }
+
+    private static Change createChange(long position, Mutation mutation) {
+        return Change.newBuilder().setPosition(position).addMutations(mutation).build();
+    }
+
+    private void addWatch(long afterPosition) {
+        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(group.getPosition(), historyOffset);
+        registry.addWatch(GROUP_ID, afterPosition, logEnd, DEADLINE_NANOS, responses::add);
+    }
+
+    private void commitEntry(CommitRequest.Builder commit) {
+        group.submitCall(createCall(commit));
+        historyOffset = registry.handleCommit(
+                GROUP_ID,
+                group.getPosition(),
+                historyOffset,
+                group.log.getLast().toByteString());
+    }
+}

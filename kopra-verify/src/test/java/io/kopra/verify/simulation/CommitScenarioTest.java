@@ -1,0 +1,245 @@
+package io.kopra.verify.simulation;
+
+import static io.kopra.verify.simulation.ScriptedCluster.A;
+import static io.kopra.verify.simulation.ScriptedCluster.B;
+import static io.kopra.verify.simulation.ScriptedCluster.C;
+import static io.kopra.verify.simulation.ScriptedCluster.D;
+import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
+import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.verify.simulation.workload.Action;
+import io.kopra.verify.simulation.workload.ActionRegistry;
+import io.kopra.verify.simulation.workload.Ledger;
+import io.kopra.verify.simulation.workload.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which a commit could be lost, repeated or starved. */
+class CommitScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void resolvesEntryThatReachedSomeVotersBeforeItsLeaderDied(int voterCount) {
+        Runnable heal = script.dropMessages(sent -> sent.message().hasAccepted() || sent.receiverSite() >= voterCount);
+        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        Runnable restart = script.getMachine(A).cutPower();
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        // No client has touched the group. An entry that a live voter holds is adopted or replaced.
+        assertThat(write.isAnswered()).isFalse();
+        ReplicaStatus replica = script.describeReplica(GROUP_ID, B);
+        assertThat(replica.getCommitPosition())
+                .isEqualTo(replica.getLastPosition())
+                .isEqualTo(voterCount == 1 ? 1 : 2);
+        script.commitWrite(C);
+        restart.run();
+        script.auditCluster();
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(voterCount == 1 ? 1 : 2);
+    }
+
+    @Test
+    void refusesWritesWithoutMajorityAndNeverAppliesThem() {
+        Runnable heal = script.isolateSites(A, B);
+        script.runFor(LEASE_NANOS);
+        script.sentMessages.clear();
+        assertThat(script.submit(A, script.createWrite(GROUP_ID))
+                        .awaitResponse()
+                        .getError()
+                        .getCode())
+                .isEqualTo(ErrorCode.NO_MAJORITY);
+        assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasAccept());
+        heal.run();
+        script.auditCluster();
+        assertThat(script.readCount(GROUP_ID, A)).isZero();
+    }
+
+    @Test
+    void resendThroughAnotherSiteAfterRestartReturnsTheFirstResult() {
+        Action action = script.testbed.registry().createAction();
+        CommitRequest.Builder commit =
+                script.createWrite(GROUP_ID, action).getCommit().toBuilder().setBasePosition(1);
+        Response first = script.submit(
+                        A, script.createRequest(GROUP_ID).setCommit(commit).build())
+                .awaitResponse();
+        script.commitWrites(A, List.of(GROUP_ID), 100);
+        script.cluster.getMachines().forEach(machine -> machine.cutPower().run());
+
+        Response second = script.execute(
+                        D,
+                        script.createRequest(GROUP_ID)
+                                .setCommit(commit.setIsResend(true))
+                                .build())
+                .awaitResponse();
+        assertThat(second.hasError()).isFalse();
+        assertThat(second.getPosition()).isEqualTo(first.getPosition()).isEqualTo(2);
+        assertThat(second.getResult()).isEqualTo(first.getResult());
+        script.auditCluster();
+    }
+
+    @Test
+    void appliesTenThousandWritesOnceWhileRepliesAreLostAndNodesDie() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(100);
+        script.testbed.client().setLossProbability(0.1);
+        List<PendingResponse> writes = new ArrayList<>();
+        for (int round = 0; round < 100; round++) {
+            for (String groupId : groupIds) {
+                writes.add(script.execute(writes.size() % 5, script.createWrite(groupId)));
+            }
+            if (round % 10 == 0) {
+                script.cutPowerAfterSteps(round / 10 % 5, round);
+            }
+            script.runFor(ROUND_TRIP_NANOS);
+        }
+        script.awaitSuccesses(writes);
+        script.testbed.client().setLossProbability(0);
+        script.auditCluster();
+        assertThat(groupIds)
+                .allSatisfy(groupId -> assertThat(script.readCount(groupId, A)).isEqualTo(100));
+    }
+
+    @Test
+    void overloadedGroupKeepsItsCommitRateAndServesEverySite() {
+        long[] baseCounts = contendOptimistically(1);
+        long[] overloadCounts = contendOptimistically(8);
+        long totalCount = LongStream.of(overloadCounts).sum();
+        assertThat(totalCount).isGreaterThanOrEqualTo(LongStream.of(baseCounts).sum() * 9 / 10);
+        assertThat(LongStream.of(overloadCounts).min().orElseThrow()).isGreaterThanOrEqualTo(totalCount / 10);
+        script.auditCluster();
+    }
+
+    @Test
+    void refusesCallsBeyondItsMemoryBoundAtOnce() {
+        List<PendingResponse> writes = IntStream.range(0, 10_000)
+                .mapToObj(_ -> script.submit(
+                        A,
+                        script.createWrite(
+                                GROUP_ID,
+                                script.testbed
+                                        .registry()
+                                        .createAction(
+                                                null,
+                                                List.of(Mutations.createDeleteRange(
+                                                        Ledger.ROW_PREFIX.getPrefixRange())),
+                                                List.of(),
+                                                0,
+                                                0))))
+                .toList();
+        script.runFor(1_000_000);
+        Map<Boolean, List<PendingResponse>> byAnswered =
+                writes.stream().collect(Collectors.partitioningBy(PendingResponse::isAnswered));
+        assertThat(byAnswered.get(true))
+                .isNotEmpty()
+                .allMatch(write -> write.awaitResponse().getError().getCode() == ErrorCode.OVERLOADED);
+        assertThat(script.awaitSuccesses(byAnswered.get(false)))
+                .hasSize((int) script.readCount(GROUP_ID, A))
+                .isNotEmpty();
+        script.auditCluster();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void appliesEachMessageOnceWhateverStepACrashInterrupts(int crashedSite) {
+        script.awaitSuccesses(List.of(script.execute(B, script.createWrite("receiver"))));
+        int messageCount = 60;
+        for (int stepCount = 0; stepCount < messageCount; stepCount++) {
+            script.commitWrite(A);
+            script.cutPowerAfterSteps(crashedSite, stepCount);
+            sendMessage();
+            script.runFor(2 * LEASE_NANOS);
+        }
+        script.auditCluster();
+        assertThat(script.readCount("receiver", C)).isEqualTo(1 + messageCount);
+    }
+
+    @Test
+    void deletingEitherEndOfAQueueNeitherLosesNorRepeatsAMessage() {
+        sendMessage();
+        deleteGroup(GROUP_ID);
+        sendMessage();
+        script.auditCluster();
+        assertThat(script.readCount("receiver", A)).isEqualTo(2);
+
+        deleteGroup("receiver");
+        sendMessage();
+        script.auditCluster();
+        script.commitWrites(A, List.of("receiver"), 1);
+        sendMessage();
+        script.auditCluster();
+        ReadRequest.Builder read = Ledger.createRead(Consistency.CURRENT)
+                .addQueries(Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()));
+        Response response = script.execute(
+                        A, script.createRequest("receiver").setRead(read).build())
+                .awaitResponse();
+        assertThat(Ledger.decodeCount(response)).isEqualTo(2);
+        assertThat(response.getResultsList().getLast().getRowsCount()).isEqualTo(1);
+    }
+
+    private void sendMessage() {
+        ActionRegistry registry = script.testbed.registry();
+        Action sender = registry.createAction(new Action.Send(List.of("receiver"), registry.createAction(), true));
+        script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, sender))));
+    }
+
+    private void deleteGroup(String groupId) {
+        CommitRequest.Builder commit = script.testbed
+                .client()
+                .createCommit(script.testbed.registry().allocateId())
+                .setDeleteGroup(DeleteGroup.getDefaultInstance());
+        script.awaitSuccesses(List.of(script.execute(
+                A, script.createRequest(groupId).setCommit(commit).build())));
+    }
+
+    /** Runs read-then-commit loops for 20 s, and returns the commits by site. */
+    private long[] contendOptimistically(int clientsPerSite) {
+        long[] commitCounts = new long[5];
+        long endNanos = script.getNowNanos() + 10 * LEASE_NANOS;
+        for (int client = 0; client < 5 * clientsPerSite; client++) {
+            attemptCommit(client % 5, 0, endNanos, commitCounts);
+        }
+        script.runFor(12 * LEASE_NANOS);
+        return commitCounts;
+    }
+
+    private void attemptCommit(int site, long turnId, long endNanos, long[] commitCounts) {
+        SimulatedClient client = script.testbed.client();
+        if (script.getNowNanos() >= endNanos) {
+            return;
+        }
+        client.executeRequest(site, script.createRead(GROUP_ID), 2 * LEASE_NANOS, read -> {
+            Action action = script.testbed.registry().createAction();
+            CommitRequest.Builder commit = client.createCommit(action.id())
+                    .setWrites(action.encodeWrites(Ledger.decodeCount(read) + 1))
+                    .setBasePosition(read.getPosition())
+                    .setRequestsTurn(true)
+                    .setTurnId(turnId);
+            client.executeRequest(
+                    site, script.createRequest(GROUP_ID).setCommit(commit).build(), 2 * LEASE_NANOS, response -> {
+                        commitCounts[site] += response.hasError() || script.getNowNanos() > endNanos ? 0 : 1;
+                        attemptCommit(site, response.getError().getTurnId(), endNanos, commitCounts);
+                    });
+        });
+    }
+}

@@ -1,0 +1,169 @@
+package io.kopra.verify.simulation;
+
+import static io.kopra.verify.simulation.ScriptedCluster.A;
+import static io.kopra.verify.simulation.ScriptedCluster.B;
+import static io.kopra.verify.simulation.ScriptedCluster.C;
+import static io.kopra.verify.simulation.ScriptedCluster.D;
+import static io.kopra.verify.simulation.ScriptedCluster.E;
+import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.PeerStatus;
+import io.kopra.api.proto.Request;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.verify.simulation.workload.Ledger;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which a reader could answer from a lease that no longer protects it. */
+class LeaseScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @AfterEach
+    void auditCluster() {
+        script.auditCluster();
+    }
+
+    @Test
+    void readsAtHomeWithoutMessages() {
+        script.sentMessages.clear();
+        assertThat(script.submit(A, script.createRead(GROUP_ID)).awaitResponse().getPosition())
+                .isEqualTo(1);
+        assertThat(script.sentMessages).isEmpty();
+    }
+
+    @Test
+    void pausedLeaderDoesNotServeQueuedReadsFromItsExpiredLease() {
+        Runnable resume = script.getHardware(A).pause.addHold();
+        script.runFor(3 * LEASE_NANOS);
+        long position = script.commitWrite(B);
+        PendingResponse read = script.execute(A, script.createRead(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        resume.run();
+        assertThat(read.awaitResponse().getPosition()).isGreaterThanOrEqualTo(position);
+    }
+
+    @Test
+    void pauseAfterTheLeaseCheckReturnsTheRowsOfTheCheckedPosition() {
+        Runnable restoreWorkers = script.getHardware(A).slowWorkers.addDelay(LEASE_NANOS);
+        PendingResponse read = script.submit(A, script.createRead(GROUP_ID));
+        script.runUntil(() -> script.getCounter(A, "local_reads") == 1);
+        Runnable resume = script.getHardware(A).pause.addHold();
+        script.commitWrite(B);
+        restoreWorkers.run();
+        resume.run();
+        assertThat(read.awaitResponse().getPosition()).isEqualTo(1);
+        assertThat(Ledger.decodeCount(read.awaitResponse())).isZero();
+    }
+
+    @Test
+    void grantThatArrivesAfterItsDurationIsNotUsed() {
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.containsNodeMessage(NodeMessage.KindCase.LEASE_REPLY)) {
+                transmission.delayFrame(LEASE_NANOS);
+            }
+        });
+        script.runFor(LEASE_NANOS);
+        for (int i = 0; i < 30; i++) {
+            script.runFor(LEASE_NANOS / 10);
+            assertThat(script.getMachine(A).getStatus().getPeersList()).noneMatch(PeerStatus::getHasGrant);
+        }
+        heal.run();
+    }
+
+    @Test
+    void restartedReaderSeesTheWriteThatItMissed() {
+        script.makeReader(GROUP_ID, B);
+        Runnable restart = script.getMachine(B).cutPower();
+        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        restart.run();
+        long position = write.awaitResponse().getPosition();
+        assertThat(script.execute(B, script.createRead(GROUP_ID))
+                        .awaitResponse()
+                        .getPosition())
+                .isGreaterThanOrEqualTo(position);
+        assertThat(script.readCount(GROUP_ID, B)).isEqualTo(1);
+    }
+
+    @Test
+    void restartedGrantorsHonorTheirEarlierGrants() {
+        script.makeReader(GROUP_ID, B);
+        Runnable heal = script.isolateSites(B);
+        List.of(C, D, E).forEach(site -> script.getMachine(site).cutPower().run());
+        script.runFor(ROUND_TRIP_NANOS);
+        script.sentMessages.clear();
+        commitWhileReadingAt(B);
+        assertThat(script.sentMessages.stream()
+                        .filter(sent -> sent.senderSite() == C && sent.message().hasAccepted())
+                        .findFirst())
+                .hasValueSatisfying(
+                        sent -> assertThat(sent.message().getAccepted().getGrantLeftMicros(B) * 1000L)
+                                .isGreaterThan(LEASE_NANOS * 3 / 4));
+        heal.run();
+    }
+
+    @Test
+    void slowReaderClockAndFastGrantorClocksStayInsideTheMargin() {
+        double maxDrift = script.cluster.getSettings().timing().maxClockDrift();
+        List.of(A, B, C, D, E)
+                .forEach(site -> script.getHardware(site).clock.setRate(site == B ? 1 - maxDrift : 1 + maxDrift));
+        script.makeReader(GROUP_ID, B);
+        Runnable heal = script.isolateSites(B);
+        commitWhileReadingAt(B);
+        assertThat(script.getCounter(A, "lease_waits")).isEqualTo(1);
+        heal.run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-365, 365})
+    void wallClockStepExpiresNeitherLeasesNorTransactionIds(int dayCount) {
+        Request write = script.createWrite(GROUP_ID);
+        long position = script.submit(A, write).awaitResponse().getPosition();
+        script.getHardware(A).clock.stepWallClock(TimeUnit.DAYS.toMillis(dayCount));
+        script.commitWrites(A, List.of(GROUP_ID), 10);
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(11);
+        assertThat(script.getCounter(A, "quorum_reads")).isZero();
+        Request resend = write.toBuilder()
+                .setCommit(write.getCommit().toBuilder().setIsResend(true))
+                .build();
+        assertThat(script.submit(A, resend).awaitResponse().getPosition()).isEqualTo(position);
+    }
+
+    @Test
+    void readerThatRenewsItsLeaseButHearsNoEntriesStallsAllGroupsOnce() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(5);
+        script.createGroups(groupIds);
+        groupIds.forEach(groupId -> script.makeReader(groupId, B));
+        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == B);
+        assertThat(script.commitWrites(A, groupIds, 1)).isLessThan(LEASE_NANOS + 3 * ROUND_TRIP_NANOS);
+        assertThat(script.describeReplica("g0", B).getMarkedPosition())
+                .isEqualTo(script.testbed.checker().getChosenPosition("g0"));
+        heal.run();
+    }
+
+    /** Reads every millisecond until the write commits; the safety checks fail any read that misses it. */
+    private void commitWhileReadingAt(int site) {
+        long initialReadCount = script.getCounter(site, "local_reads");
+        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        while (!write.isAnswered()) {
+            script.submit(site, script.createRead(GROUP_ID));
+            script.runFor(1_000_000);
+        }
+        assertThat(write.awaitResponse().hasError()).isFalse();
+        assertThat(script.getCounter(site, "local_reads")).isGreaterThan(initialReadCount);
+        assertThat(script.submit(site, script.createRead(GROUP_ID))
+                        .awaitResponse()
+                        .getError()
+                        .getCode())
+                .isEqualTo(ErrorCode.NO_MAJORITY);
+    }
+}

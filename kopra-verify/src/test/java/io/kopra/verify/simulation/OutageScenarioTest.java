@@ -1,0 +1,103 @@
+package io.kopra.verify.simulation;
+
+import static io.kopra.verify.simulation.ScriptedCluster.A;
+import static io.kopra.verify.simulation.ScriptedCluster.B;
+import static io.kopra.verify.simulation.ScriptedCluster.C;
+import static io.kopra.verify.simulation.ScriptedCluster.D;
+import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.verify.simulation.cluster.LinkRule;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Schedules in which links or whole sites are down for long. */
+class OutageScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    enum BrokenLink {
+        BOTH_DIRECTIONS,
+        ONE_DIRECTION,
+        FLAPPING
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void brokenLinkBetweenLeaderAndReaderStallsOnceAndKeepsTheLeader(BrokenLink brokenLink) {
+        List<String> groupIds = ScriptedCluster.listGroupIds(5);
+        script.createGroups(groupIds);
+        groupIds.forEach(groupId -> script.makeReader(groupId, B));
+        Runnable heal = script.addRule(LinkRule.cutLinks((sender, receiver) -> {
+            boolean isLink = Set.of(A, B).containsAll(List.of(sender.getSite(), receiver.getSite()));
+            return isLink
+                    && switch (brokenLink) {
+                        case BOTH_DIRECTIONS -> true;
+                        case ONE_DIRECTION -> sender.getSite() == A;
+                        case FLAPPING -> script.getNowNanos() / (3 * LEASE_NANOS) % 2 == 1;
+                    };
+        }));
+        long totalNanos = 0;
+        for (String groupId : groupIds) {
+            totalNanos += script.commitWrites(A, List.of(groupId), 1);
+            assertThat(script.readCount(groupId, B)).isEqualTo(1);
+        }
+        assertThat(totalNanos).isLessThan(LEASE_NANOS + 2L * groupIds.size() * ROUND_TRIP_NANOS);
+        assertThat(script.getCounter(B, "elections")).isZero();
+        heal.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void returningSiteRepairsUnreadGroupsAcrossARestartWithoutElections() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(400);
+        script.createGroups(groupIds);
+        Runnable heal = script.isolateSites(C);
+        script.commitWrites(A, groupIds, 2);
+        script.runFor(10 * LEASE_NANOS);
+        heal.run();
+        script.runUntil(() -> script.getCounter(C, "learned_entries") >= groupIds.size() / 2);
+        assertThat(script.getMachine(C).getStatus().getLaggingGroupCount()).isPositive();
+        script.getMachine(C).cutPower().run();
+        assertThat(script.commitWrites(A, List.of(GROUP_ID), 5)).isLessThan(2 * ROUND_TRIP_NANOS);
+        script.auditCluster();
+        assertThat(script.getCounter(C, "elections")).isZero();
+    }
+
+    @Test
+    void commitHeldByOneFullReplicaAndBothWitnessesSurvivesLosingTwoOfThem() {
+        Runnable heal = script.isolateSites(B, C);
+        script.commitWrite(A);
+        script.runFor(5 * LEASE_NANOS);
+        script.getMachine(A).cutPower();
+        script.getMachine(D).cutPower();
+        heal.run();
+        assertThat(script.readCount(GROUP_ID, B)).isEqualTo(1);
+        assertThat(script.getCounter(B, "learned_entries") + script.getCounter(C, "learned_entries"))
+                .isPositive();
+    }
+
+    @Test
+    void longOutagePromotesAWitnessSoThatLogsAreTrimmedAndTheSiteReturnsBySnapshot() {
+        Runnable restart = script.getMachine(C).cutPower();
+        script.commitWrites(A, List.of(GROUP_ID), 10);
+        script.runFor(script.cluster.getSettings().timing().promotionDelay().toNanos() + LEASE_NANOS);
+        for (int round = 0; round < 100; round++) {
+            script.commitWrites(A, List.of(GROUP_ID), 3);
+        }
+        script.runFor(2 * LEASE_NANOS);
+        ReplicaStatus replica = script.describeReplica(GROUP_ID, A);
+        assertThat(replica.getFullSitesCount()).isEqualTo(4);
+        assertThat(replica.getStablePosition()).isEqualTo(replica.getCommitPosition());
+        assertThat(script.getHardware(A).disk.countBytes())
+                .isLessThan(2 * script.cluster.getSettings().wal().maxWalBytes());
+        restart.run();
+        script.auditCluster();
+        assertThat(script.getCounter(C, "installed_snapshots")).isEqualTo(1);
+    }
+}

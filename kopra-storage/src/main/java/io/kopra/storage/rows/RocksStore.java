@@ -190,6 +190,8 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
                 throw RocksFailures.translateFailure(e);
             }
         }
+        // Without writes, nothing else closes the iterators that keep obsolete files on the disk.
+        tables.forEach(RocksTable::closeIdleIterators);
     }
 
     /** Makes a running {@link #reclaimSpace}, and every later one, return soon. */

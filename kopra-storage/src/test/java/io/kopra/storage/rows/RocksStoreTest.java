@@ -154,6 +154,11 @@ class RocksStoreTest {
                 .<StoreWrite>mapToObj(index -> new StoreWrite.Delete(Table.ROWS, TestBatches.createKey(index)))
                 .toList());
         assertThat(store.readStatistics().tableFileBytes()).isGreaterThan(20_000_000);
+        // The scan leaves an idle iterator, which must not keep the files alive.
+        try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+            assertThat(scanRows(snapshot, Table.ROWS, ByteString.EMPTY, TestBatches.createKey(20), false, 5))
+                    .hasSize(2);
+        }
 
         for (int pass = 0; pass < 4; pass++) {
             store.reclaimSpace(true);

@@ -156,7 +156,7 @@ public final class RowStoreBenchmark {
                     Table.ROWS,
                     prefix.concat(createKey('i', 0)),
                     prefix.concat(createKey('j', 0)),
-                    true,
+                    isReverse,
                     (_, value) -> {
                         checkNumber(
                                 value.asReadOnlyByteBuffer().getInt(),

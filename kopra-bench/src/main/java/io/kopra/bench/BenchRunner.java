@@ -91,7 +91,7 @@ public final class BenchRunner {
         workload.loadGroups();
         Instant loadEndTime = Instant.now();
         Instant startTime = options.startTime == null ? loadEndTime : options.startTime;
-        if (Duration.between(startTime, loadEndTime).toSeconds() > options.warmupSeconds) {
+        if (loadEndTime.isAfter(startTime.plusSeconds(options.warmupSeconds))) {
             throw new IllegalArgumentException(
                     "Loading ended at %s, after the warm-up from --start-time %s".formatted(loadEndTime, startTime));
         }

@@ -4,17 +4,20 @@ import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.kopra.bench.report.Verification;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Collects the results of a run's checks. Thread-safe. */
 public final class Findings {
-    private static final int MAX_PROBLEMS = 20;
+    private static final int MAX_EXAMPLES_PER_FORMAT = 5;
 
     private final LongAdder verifiedGroupCount = new LongAdder();
     private final LongAdder checkedReadCount = new LongAdder();
     private final LongAdder unknownOutcomeCount = new LongAdder();
     private final List<String> problems = new ArrayList<>();
+    private final Map<String, Long> countsByFormat = new HashMap<>();
     private long unreadableGroupCount;
     private long violationCount;
 
@@ -33,12 +36,12 @@ public final class Findings {
     @FormatMethod
     public synchronized void reportViolation(String groupId, @FormatString String format, Object... arguments) {
         violationCount++;
-        addProblem(groupId + ": " + format.formatted(arguments));
+        addProblem(groupId, format, arguments);
     }
 
     public synchronized void reportUnreadableGroup(String groupId, RuntimeException cause) {
         unreadableGroupCount++;
-        addProblem(groupId + ": cannot read the final state: " + cause.getMessage());
+        addProblem(groupId, "cannot read the final state: %s", String.valueOf(cause.getMessage()));
     }
 
     public synchronized long getUnreadableGroupCount() {
@@ -55,9 +58,10 @@ public final class Findings {
                 List.copyOf(problems));
     }
 
-    private void addProblem(String problem) {
-        if (problems.size() < MAX_PROBLEMS) {
-            problems.add(problem);
+    @FormatMethod
+    private void addProblem(String groupId, @FormatString String format, Object... arguments) {
+        if (countsByFormat.merge(format, 1L, Long::sum) <= MAX_EXAMPLES_PER_FORMAT) {
+            problems.add(groupId + ": " + format.formatted(arguments));
         }
     }
 }

@@ -68,7 +68,7 @@ public final class GroupSweeper {
     }
 
     /** Applies {@code function} to all current rows of a group. A group that fits in a page costs one request. */
-    static <T> T readAllRows(KopraClient client, String groupId, Function<Iterable<Row>, T> function) {
+    public static <T> T readAllRows(KopraClient client, String groupId, Function<Iterable<Row>, T> function) {
         QueryResult page = client.scanPage(groupId, Scan.getDefaultInstance(), ReadMode.CURRENT, TIMEOUT)
                 .getResults(0);
         return page.getHasMore()

@@ -1,0 +1,65 @@
+package io.kopra.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.mail.Actions;
+import io.kopra.mail.MailClient;
+import io.kopra.mail.Mailbox;
+import io.kopra.mail.proto.Change;
+import io.kopra.mail.proto.Contact;
+import io.kopra.mail.proto.Event;
+import io.kopra.mail.proto.Mail;
+import io.kopra.mail.proto.MailBatch;
+import io.kopra.mail.proto.MessageSummary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Is in this module because it needs a node, which kopra-mail does not depend on. */
+class MailClientTest {
+    @Test
+    void readsWhatActionsWrote(@TempDir Path directory) throws IOException {
+        try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
+            MailClient client = new MailClient(cluster.client.getAsyncClient(), SingleNodeCluster.TIMEOUT);
+            Mail mail =
+                    Mail.newBuilder().setBody(ByteString.copyFromUtf8("body")).build();
+            Contact contact =
+                    Contact.newBuilder().setContactId(3).setName("Bob").build();
+            Event event = Event.newBuilder().setEventId(4).setTitle("Review").build();
+            client.runAction(
+                            "alice",
+                            Actions.IMPORT_MESSAGES,
+                            MailBatch.newBuilder()
+                                    .addAllMails(Collections.nCopies(35, mail))
+                                    .build())
+                    .join();
+            client.runAction("alice", Actions.SAVE_CONTACT, contact).join();
+            client.runAction("alice", Actions.SAVE_EVENT, event).join();
+
+            assertThat(client.readAccount("alice").join().value().getFolders(0).getUnreadCount())
+                    .isEqualTo(35);
+            assertThat(client.listMessages("alice", Mailbox.INBOX, 30, 3).join().value())
+                    .extracting(MessageSummary::getUid)
+                    .containsExactly(29L, 28L, 27L);
+            assertThat(client.readBody("alice", 7).join().value()).isEqualTo(mail.getBody());
+            assertThat(client.listContacts("alice", 0, 10).join().value()).containsExactly(contact);
+            assertThat(client.listEvents("alice", 0, 10).join().value()).containsExactly(event);
+            assertThat(readSequences(client, 14)).as("the end of an old page").containsExactly(15L, 16L);
+            assertThat(readSequences(client, 30))
+                    .as("the last page and the account row")
+                    .containsExactly(31L, 32L, 33L, 34L);
+            assertThat(readSequences(client, 35)).containsExactly(36L, 37L);
+            assertThat(readSequences(client, 37)).isEmpty();
+        }
+    }
+
+    private static List<Long> readSequences(MailClient client, long afterSequence) {
+        return client.readChanges("alice", afterSequence, 4).join().value().changes().stream()
+                .map(Change::getSequence)
+                .toList();
+    }
+}

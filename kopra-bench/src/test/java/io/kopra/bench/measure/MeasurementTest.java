@@ -1,0 +1,123 @@
+package io.kopra.bench.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.bench.BenchOptions;
+import io.kopra.bench.report.CpuUsage;
+import io.kopra.bench.report.LatencySummary;
+import io.kopra.bench.report.OutageReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MeasurementTest {
+    private static final List<String> SITES = List.of("a", "b", "c", "d", "e");
+    private static final RoundTrips ROUND_TRIPS = RoundTrips.parseList(SITES, new BenchOptions().roundTrips);
+    private static final long SECOND = 1_000_000_000;
+
+    private final Recorder recorder = new Recorder(SITES, Duration.ofSeconds(10), false);
+
+    @Test
+    void computesBudgetsFromNearestMajority() {
+        Topology topology = new Topology(ROUND_TRIPS, 0);
+        assertThat(IntStream.range(0, 5)
+                        .mapToLong(site -> topology.computeBudgetMicros(BudgetClass.WRITE, site, site) / 1_000 - 25))
+                .containsExactly(40L, 35L, 40L, 45L, 65L);
+        assertThat(topology.computeBudgetMicros(BudgetClass.HOME_READ, 0, 0)).isEqualTo(25_000);
+        assertThat(topology.computeBudgetMicros(BudgetClass.CONTENDED_OPTIMISTIC, 4, 0))
+                .isEqualTo((2 * 90 + 2 * 40 + 25) * 1_000);
+    }
+
+    @Test
+    void replacesDarkHomeWithSuccessor() {
+        Topology topology = new Topology(ROUND_TRIPS, 1 << 4);
+        assertThat(topology.getSuccessor(4)).isEqualTo(3);
+        assertThat(topology.computeBudgetMicros(BudgetClass.WRITE, 0, 4)).isEqualTo((70 + 60 + 25) * 1_000);
+    }
+
+    @Test
+    void namesMissingRoundTrip() {
+        assertThatThrownBy(() -> RoundTrips.parseList(SITES, "a-b=1"))
+                .hasMessage("--round-trips has no round trip for a-c");
+        assertThatThrownBy(() -> RoundTrips.parseList(SITES, "a-b")).hasMessageContaining("'a-b'");
+    }
+
+    @Test
+    void countsFailureAsOverBudgetAndExcludesWarmup() {
+        long nowNanos = System.nanoTime();
+        recorder.setMeasuredStart(nowNanos);
+        recorder.recordSuccess(createArrival(nowNanos - 1, 0, 0), true, nowNanos);
+        recorder.recordSuccess(createArrival(nowNanos, 0, 0), true, nowNanos + 25_000_000);
+        recorder.recordSuccess(createArrival(nowNanos, 0, 0), true, nowNanos + 26_000_000);
+        recorder.recordFailure(createArrival(nowNanos, 0, 0), "OVERLOADED");
+
+        LatencySummary total = recorder.drainTotals().total();
+        assertThat(List.of(total.count(), total.withinBudgetCount(), total.failedCount()))
+                .containsExactly(3L, 1L, 1L);
+        assertThat(total.p99Ms()).isGreaterThanOrEqualTo(10_000);
+        assertThat(recorder.drainInterval().transactionCount()).isEqualTo(3);
+    }
+
+    @Test
+    void countsCpuTimeAcrossGapsRestartsAndDeaths() {
+        CpuMeter meter = new CpuMeter();
+        meter.expectNode("silent");
+        addSamples(meter, "slow", 10, -1, -1, -1, 14);
+        addSamples(meter, "restarted", 10, 11, -1, 2, 3);
+        addSamples(meter, "dead", 10, 11, 12, -1, -1);
+
+        CpuUsage usage = meter.computeUsage(SECOND, 3 * SECOND, 0);
+        assertThat(usage.nodeCores().values()).containsExactly(0.5, 1.0, 0.0, 1.0);
+        assertThat(usage.serverCoreSeconds()).isEqualTo(5);
+        assertThat(usage.incompleteNodes()).containsExactly("dead", "restarted", "silent");
+    }
+
+    @Test
+    void measuresStallAndCatchUp() {
+        OutageObserver observer = new OutageObserver(4, "e", 1, recorder);
+        recorder.setFilter(observer);
+        observer.observeSite(true, SECOND);
+        recorder.recordSuccess(createArrival(SECOND, 0, 4), true, 3 * SECOND);
+        recorder.recordSuccess(createArrival(SECOND, 0, 1), true, SECOND + SECOND / 10);
+        recorder.recordFailure(createArrival(SECOND, 4, 4), "NO_MAJORITY");
+        observer.observeSite(false, 5 * SECOND);
+        for (int second = 6; second <= 9; second++) {
+            NodeStatus status = NodeStatus.newBuilder()
+                    .setSiteName("e")
+                    .setState(NodeState.RUNNING)
+                    .setLaggingGroupCount(Math.max(0, 8 - second) * 100L)
+                    .build();
+            observer.observeSecond(
+                    recorder.drainInterval().total(), new ClusterSnapshot(second * SECOND, List.of(status), 0));
+        }
+
+        OutageReport report = observer.createReport(0);
+        assertThat(List.of(report.stallSeconds(), report.otherGroupsStallSeconds(), report.catchUpSeconds()))
+                .containsExactly(2.0, 0.1, 3.0);
+        assertThat(report.peakLaggingGroupCount()).isEqualTo(200);
+        assertThat(report.isolatedSite().failedCount()).isEqualTo(1);
+        assertThat(recorder.drainTotals().total().failedCount()).isZero();
+    }
+
+    /** Adds one status a second, except where the CPU time is -1. */
+    private static void addSamples(CpuMeter meter, String nodeName, int... cpuSeconds) {
+        for (int second = 0; second < cpuSeconds.length; second++) {
+            if (cpuSeconds[second] >= 0) {
+                meter.addSample(
+                        NodeStatus.newBuilder()
+                                .setNodeName(nodeName)
+                                .setCpuTimeNanos(cpuSeconds[second] * SECOND)
+                                .build(),
+                        second * SECOND);
+            }
+        }
+    }
+
+    private static Arrival createArrival(long arrivalNanos, int clientSite, int homeSite) {
+        return new Arrival(Operation.DELIVER, arrivalNanos, clientSite, homeSite, BudgetClass.WRITE, 25_000);
+    }
+}

@@ -1,0 +1,44 @@
+package io.kopra.mail;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.RowReader;
+import io.kopra.api.Transaction;
+import io.kopra.api.WriteBuffer;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Writes;
+import java.util.function.BiFunction;
+
+/** A group in memory, for testing transaction functions without a cluster. */
+final class MemoryGroup {
+    private final WriteBuffer rows = new WriteBuffer();
+    Writes lastWrites = Writes.getDefaultInstance();
+
+    <A, R> R runFunction(BiFunction<Transaction, A, R> function, A argument) {
+        BufferedTransaction transaction = beginTransaction();
+        R result = function.apply(transaction, argument);
+        lastWrites = transaction.getWrites();
+        lastWrites.getMutationsList().forEach(rows::applyMutation);
+        return result;
+    }
+
+    BufferedTransaction beginTransaction() {
+        return new BufferedTransaction("group", 0, rows.readThrough(new RowReader() {
+            @Override
+            public ByteString getValue(ByteString key) {
+                return null;
+            }
+
+            @Override
+            public QueryResult scanRows(Scan scan) {
+                return QueryResult.getDefaultInstance();
+            }
+        }));
+    }
+
+    static AccountRecount recountAccount(Transaction transaction) {
+        return new AccountRecount(transaction.iterateRows(KeyRanges.ALL_KEYS), mail -> {});
+    }
+}

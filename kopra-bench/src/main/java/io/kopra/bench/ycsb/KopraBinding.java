@@ -73,6 +73,7 @@ public final class KopraBinding extends DB {
 
     /** Groups have no order, so workload E does not apply. */
     @Override
+    @SuppressWarnings("NonApiType") // The signature is that of YCSB.
     public Status scan(
             String table,
             String startKey,

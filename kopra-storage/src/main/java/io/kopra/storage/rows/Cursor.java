@@ -1,5 +1,7 @@
 package io.kopra.storage.rows;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -15,10 +17,15 @@ import org.rocksdb.Snapshot;
  */
 final class Cursor implements AutoCloseable {
     private static final int INITIAL_BOUND_BYTES = 256;
+    private static final int COPY_BUFFER_BYTES = 2 << 10;
 
     private final RocksDB database;
     private final ColumnFamilyHandle columnFamily;
     private final ReadOptions options = new ReadOptions();
+
+    /** Two copies through this buffer cost less than the allocation of an array in native code. */
+    private final byte[] copyBuffer = new byte[COPY_BUFFER_BYTES];
+
     private Bound lowerBound = new Bound(INITIAL_BOUND_BYTES);
     private Bound upperBound = new Bound(INITIAL_BOUND_BYTES);
     private @Nullable RocksIterator iterator;
@@ -77,6 +84,20 @@ final class Cursor implements AutoCloseable {
             iterator.seek(range.start());
         }
         return iterator;
+    }
+
+    ByteString copyKey(RocksIterator positionedIterator) {
+        int keyBytes = positionedIterator.key(copyBuffer);
+        return keyBytes <= copyBuffer.length
+                ? ByteString.copyFrom(copyBuffer, 0, keyBytes)
+                : UnsafeByteOperations.unsafeWrap(positionedIterator.key());
+    }
+
+    ByteString copyValue(RocksIterator positionedIterator) {
+        int valueBytes = positionedIterator.value(copyBuffer);
+        return valueBytes <= copyBuffer.length
+                ? ByteString.copyFrom(copyBuffer, 0, valueBytes)
+                : UnsafeByteOperations.unsafeWrap(positionedIterator.value());
     }
 
     /** Releases the memtables and files that the iterator pins. The cursor stays usable. */

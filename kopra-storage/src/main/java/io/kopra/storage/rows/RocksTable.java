@@ -66,9 +66,7 @@ final class RocksTable implements AutoCloseable {
         try {
             RocksIterator iterator = cursor.seekRange(snapshot, range, isReverse);
             while (iterator.isValid()) {
-                if (!visitor.visitRow(
-                        UnsafeByteOperations.unsafeWrap(iterator.key()),
-                        UnsafeByteOperations.unsafeWrap(iterator.value()))) {
+                if (!visitor.visitRow(cursor.copyKey(iterator), cursor.copyValue(iterator))) {
                     return;
                 }
                 if (isReverse) {

@@ -9,8 +9,8 @@ import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -62,14 +62,14 @@ public final class DiskStorage implements Storage, Closeable {
             Executor loopExecutor,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
-        FileStore disk = Files.getFileStore(directory.getPath());
         BallastFile ballast = new BallastFile(directory);
-        ballast.releaseIfNeeded(disk.getUsableSpace());
+        ballast.releaseIfNeeded(Files.getFileStore(directory.getPath()).getUsableSpace());
         RocksLibrary.loadLibrary(directory.getPath());
-        RocksStore store = RocksStore.open(directory.createStoreDirectory(), settings.memoryBytes());
+        Path storeDirectory = directory.createStoreDirectory();
+        RocksStore store = RocksStore.open(storeDirectory, settings.memoryBytes());
         try {
             DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(
-                    () -> Math.max(0, disk.getUsableSpace() - store.estimateCompactionBytes()),
+                    new FreeSpaceEstimator(store, storeDirectory, settings.diskReserveBytes()),
                     settings.diskReserveBytes());
             diskSpace.refreshState();
             StorageEngine engine = StorageEngine.open(

@@ -17,14 +17,11 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileManager;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteBufferManager;
 
@@ -43,12 +40,10 @@ final class RocksOptions implements AutoCloseable {
 
     private final List<AbstractNativeReference> resources = new ArrayList<>();
     private final Cache cache;
-    private final SstFileManager fileManager;
     private final long memtableBytes;
 
-    RocksOptions(long memoryBytes) throws RocksDBException {
+    RocksOptions(long memoryBytes) {
         this.cache = registerResource(new HyperClockCache(memoryBytes, 0, -1, false));
-        this.fileManager = registerResource(new SstFileManager(Env.getDefault()));
         this.memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
     }
 
@@ -60,7 +55,6 @@ final class RocksOptions implements AutoCloseable {
                 // Memtables are charged to the block cache, which shrinks as they grow.
                 .setWriteBufferManager(registerResource(new WriteBufferManager(2 * memtableBytes, cache)))
                 .setAllowConcurrentMemtableWrite(false)
-                .setSstFileManager(fileManager)
                 .setMaxBackgroundJobs(4)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
@@ -87,11 +81,6 @@ final class RocksOptions implements AutoCloseable {
 
     static boolean hasPrefixFilter(Table table) {
         return table == Table.ROWS || table == Table.ENTRIES;
-    }
-
-    /** Includes the outputs of running compactions, and obsolete files that are not deleted yet. */
-    long getAllFileBytes() {
-        return fileManager.getTotalSize();
     }
 
     long getMemoryUsageBytes() {

@@ -33,6 +33,9 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB with its own WAL off. All column families flush atomically, so a crash leaves a prefix of the writes. */
 public final class RocksStore implements OrderedStore, AutoCloseable {
+    /** See {@link #measureDiskUsage}. */
+    public record DiskUsage(long liveBytes, long compactionBytes) {}
+
     private static final byte[] PROGRESS_KEY = "progress".getBytes(US_ASCII);
     private static final int DEFAULT_COLUMN_FAMILY_ID = 0;
 
@@ -91,9 +94,8 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
     }
 
     private static RocksStore openDatabase(Path directory, long memoryBytes) throws IOException {
-        RocksOptions options = null;
+        RocksOptions options = new RocksOptions(memoryBytes);
         try {
-            options = new RocksOptions(memoryBytes);
             List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
             RocksDB database = RocksDB.open(
                     options.createDatabaseOptions(),
@@ -102,9 +104,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
                     columnFamilies);
             return new RocksStore(database, options, columnFamilies);
         } catch (RocksDBException e) {
-            if (options != null) {
-                options.close();
-            }
+            options.close();
             throw RocksFailures.translateFailure(e);
         }
     }
@@ -202,14 +202,13 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         }
     }
 
-    /** Returns the free disk space that the largest compaction needs, less what running compactions hold already. */
-    public long estimateCompactionBytes() throws IOException {
+    /** Returns the size of the files that the current state needs, and how much more the largest compaction needs. */
+    public DiskUsage measureDiskUsage() throws IOException {
         try {
             long tableBytes = database.getAggregatedLongProperty("rocksdb.live-sst-files-size");
             long blobBytes = reclaimer.measureBlobBytes();
-            long temporaryBytes = Math.max(0, options.getAllFileBytes() - tableBytes - blobBytes);
-            return Math.max(
-                    0, tableBytes + (long) (blobBytes * SpaceReclaimer.BLOB_FRACTION_PER_PASS) - temporaryBytes);
+            return new DiskUsage(
+                    tableBytes + blobBytes, tableBytes + (long) (blobBytes * SpaceReclaimer.BLOB_FRACTION_PER_PASS));
         } catch (RocksDBException e) {
             throw RocksFailures.translateFailure(e);
         }
@@ -221,7 +220,8 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         }
         try {
             return new StoreStatistics(
-                    options.getAllFileBytes(),
+                    database.getAggregatedLongProperty("rocksdb.total-sst-files-size")
+                            + database.getAggregatedLongProperty("rocksdb.total-blob-file-size"),
                     options.getMemoryUsageBytes(),
                     database.getAggregatedLongProperty("rocksdb.size-all-mem-tables"),
                     database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes"),

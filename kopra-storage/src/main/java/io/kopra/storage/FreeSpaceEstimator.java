@@ -1,0 +1,40 @@
+package io.kopra.storage;
+
+import io.kopra.storage.rows.RocksStore;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Measures the disk space that would still be free at the peak of the store's largest compaction. */
+final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
+    private final RocksStore store;
+    private final Path storeDirectory;
+    private final FileStore disk;
+    private final long reserveBytes;
+
+    FreeSpaceEstimator(RocksStore store, Path storeDirectory, long reserveBytes) throws IOException {
+        this.store = store;
+        this.storeDirectory = storeDirectory;
+        this.disk = Files.getFileStore(storeDirectory);
+        this.reserveBytes = reserveBytes;
+    }
+
+    @Override
+    public long measureFreeBytes() throws IOException {
+        RocksStore.DiskUsage usage = store.measureDiskUsage();
+        long freeBytes = disk.getUsableSpace() - usage.compactionBytes();
+        // A running compaction has taken part of its space already. Listing the files matters only near the limit.
+        if (freeBytes / 2 < reserveBytes) {
+            freeBytes += Math.clamp(measureDirectoryBytes() - usage.liveBytes(), 0, usage.compactionBytes());
+        }
+        return Math.max(0, freeBytes);
+    }
+
+    /** A file that is deleted after the listing has length 0. */
+    private long measureDirectoryBytes() throws IOException {
+        return DurableFiles.listNames(storeDirectory).stream()
+                .mapToLong(name -> storeDirectory.resolve(name).toFile().length())
+                .sum();
+    }
+}

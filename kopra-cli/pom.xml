@@ -5,10 +5,52 @@
   <artifactId>kopra-cli</artifactId>
   <description>Commands, local cluster and WAN proxy</description>
 
+  <properties>
+    <distribution.format>tar.gz</distribution.format>
+    <distribution.name>kopra-${project.version}</distribution.name>
+  </properties>
+
   <dependencies>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-bench</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-verify</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
+    <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId><version>2.14.0</version></dependency>
+    <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive><manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.7.1</version>
+        <configuration>
+          <descriptors><descriptor>src/assembly/distribution.xml</descriptor></descriptors>
+          <formats><format>${distribution.format}</format></formats>
+          <finalName>${distribution.name}</finalName>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+          <tarLongFileMode>posix</tarLongFileMode>
+        </configuration>
+        <executions><execution><phase>package</phase><goals><goal>single</goal></goals></execution></executions>
+      </plugin>
+    </plugins>
+  </build>
+
+  <profiles>
+    <profile>
+      <id>quick</id>
+      <activation><property><name>quick</name></property></activation>
+      <properties>
+        <distribution.format>dir</distribution.format>
+        <distribution.name>distribution</distribution.name>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -23,3 +23,21 @@ find_jdk() {
     done
     return 1
 }
+
+# Reports a failure of a launcher as the CLI would, and exits. Arguments: code, message, the CLI's arguments.
+exit_with_error() {
+    local -r code=$1 message=$2
+    shift 2
+    echo "kopra: $message" >&2
+    if [[ " $* " == *" --json "* ]]; then
+        printf '{"error":{"code":"%s","message":"%s"}}\n' "$code" "$message"
+    fi
+    exit 1
+}
+
+# Exports JAVA_HOME, or exits. The arguments are the CLI's.
+require_jdk() {
+    JAVA_HOME=$(find_jdk) ||
+        exit_with_error JDK_NOT_FOUND "No JDK $MIN_JAVA_VERSION or later was found; install one and set JAVA_HOME" "$@"
+    export JAVA_HOME
+}

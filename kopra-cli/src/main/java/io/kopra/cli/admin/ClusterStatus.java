@@ -1,0 +1,108 @@
+package io.kopra.cli.admin;
+
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
+import io.kopra.client.AdminClient;
+import io.kopra.client.AdminClient.NodeResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+
+/**
+ * The state of a cluster, as far as its nodes answer the caller.
+ *
+ * @param faultTolerance how many more voters the weakest shard can lose and keep its majority
+ * @param unavailableShardCount shards without a majority of live, voting members
+ * @param laggingGroupCount summed over the live nodes
+ * @param isFullyReplicated every voter is live and voting, and knows of no change that it lacks
+ */
+public record ClusterStatus(
+        String clusterId,
+        long shardMapVersion,
+        int nodeCount,
+        int liveNodeCount,
+        int faultTolerance,
+        int unavailableShardCount,
+        long laggingGroupCount,
+        boolean isFullyReplicated,
+        long outboxGroupCount,
+        long oldestMessageAgeMs,
+        List<SiteSummary> sites,
+        List<NodeSummary> nodes) {
+
+    public record SiteSummary(String name, boolean isWitnessOnly, int nodeCount, int liveNodeCount) {}
+
+    /** Asks every member of {@code shardMap}, or of a newer map if one of them has it. */
+    public static ClusterStatus fetchStatus(AdminClient admin, ShardMap shardMap, Duration nodeTimeout)
+            throws InterruptedException {
+        List<NodeResult<NodeStatus>> results = admin.getStatuses(shardMap, nodeTimeout);
+        for (NodeResult<NodeStatus> result : results) {
+            if (result.value() != null && result.value().getShardMapVersion() > shardMap.getVersion()) {
+                try {
+                    ShardMap newerMap = admin.fetchShardMap(result.member().getAddress(), nodeTimeout)
+                            .get();
+                    return summarizeCluster(newerMap, admin.getStatuses(newerMap, nodeTimeout));
+                } catch (ExecutionException _) {
+                    // The node has just failed. The summary names the difference in versions.
+                    break;
+                }
+            }
+        }
+        return summarizeCluster(shardMap, results);
+    }
+
+    static ClusterStatus summarizeCluster(ShardMap shardMap, List<NodeResult<NodeStatus>> results) {
+        List<NodeSummary> nodes = results.stream()
+                .map(result -> NodeSummary.summarizeNode(shardMap, result))
+                .toList();
+        Map<Integer, NodeSummary> nodesById =
+                nodes.stream().collect(Collectors.toMap(NodeSummary::memberId, node -> node));
+        int majority = shardMap.getSitesCount() / 2 + 1;
+        int minVoterCount = shardMap.getSitesCount();
+        int unavailableShardCount = 0;
+        boolean isFullyReplicated = true;
+        for (Shard shard : shardMap.getShardsList()) {
+            int voterCount = 0;
+            for (int site = 0; site < shard.getMemberIdsCount(); site++) {
+                NodeSummary node = nodesById.get(shard.getMemberIds(site));
+                boolean isJoining = (shard.getJoiningSites() & (1 << site)) != 0;
+                if (node != null && node.isVoting() && !isJoining) {
+                    voterCount++;
+                    isFullyReplicated &= node.problems().isEmpty();
+                }
+            }
+            minVoterCount = Math.min(minVoterCount, voterCount);
+            unavailableShardCount += voterCount < majority ? 1 : 0;
+        }
+        return new ClusterStatus(
+                shardMap.getClusterId(),
+                shardMap.getVersion(),
+                nodes.size(),
+                countLiveNodes(nodes),
+                Math.max(0, minVoterCount - majority),
+                unavailableShardCount,
+                nodes.stream().mapToLong(NodeSummary::laggingGroupCount).sum(),
+                isFullyReplicated && minVoterCount == shardMap.getSitesCount(),
+                nodes.stream().mapToLong(NodeSummary::outboxGroupCount).sum(),
+                nodes.stream().mapToLong(NodeSummary::oldestMessageAgeMs).max().orElse(0),
+                shardMap.getSitesList().stream()
+                        .map(site -> summarizeSite(site, nodes))
+                        .toList(),
+                nodes);
+    }
+
+    private static SiteSummary summarizeSite(Site site, List<NodeSummary> nodes) {
+        List<NodeSummary> siteNodes = nodes.stream()
+                .filter(node -> node.site().equals(site.getName()))
+                .toList();
+        return new SiteSummary(site.getName(), site.getIsWitnessOnly(), siteNodes.size(), countLiveNodes(siteNodes));
+    }
+
+    private static int countLiveNodes(List<NodeSummary> nodes) {
+        return (int) nodes.stream().filter(NodeSummary::isLive).count();
+    }
+}

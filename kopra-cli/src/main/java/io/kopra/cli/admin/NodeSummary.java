@@ -1,0 +1,117 @@
+package io.kopra.cli.admin;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.client.AdminClient.NodeResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * One member of the shard map, as it reports itself.
+ *
+ * @param state {@code running}, {@code starting}, {@code empty} or {@code unreachable}
+ * @param isVoting it runs as the member that the shard map names, and can write to its disk
+ * @param problems why it is not fully replicated; empty if it is
+ */
+public record NodeSummary(
+        String name,
+        String site,
+        String address,
+        int memberId,
+        String state,
+        boolean isLive,
+        boolean isVoting,
+        int incarnation,
+        int shardCount,
+        long laggingGroupCount,
+        long outboxGroupCount,
+        long oldestMessageAgeMs,
+        double cpuSeconds,
+        List<String> problems,
+        List<Peer> peers,
+        Map<String, Long> counters) {
+
+    public record Peer(String name, double roundTripMs, boolean isSuspected, boolean isRelayed, boolean hasGrant) {}
+
+    static NodeSummary summarizeNode(ShardMap shardMap, NodeResult<NodeStatus> result) {
+        Member member = result.member();
+        boolean isLive = result.value() != null;
+        NodeStatus status = Objects.requireNonNullElse(result.value(), NodeStatus.getDefaultInstance());
+        boolean isMember =
+                status.getClusterId().equals(shardMap.getClusterId()) && status.getMemberId() == member.getMemberId();
+        boolean isRunning = status.getState() == NodeState.RUNNING;
+        List<String> problems = new ArrayList<>();
+        if (!isLive) {
+            problems.add(String.valueOf(result.failure()));
+        } else if (!isRunning) {
+            problems.add("does not vote yet");
+        } else if (!isMember) {
+            problems.add("runs as member %d of cluster %s".formatted(status.getMemberId(), status.getClusterId()));
+        } else {
+            addProblems(problems, shardMap, status);
+        }
+        return new NodeSummary(
+                member.getNodeName(),
+                shardMap.getSites(member.getSite()).getName(),
+                member.getAddress(),
+                member.getMemberId(),
+                isLive ? status.getState().name().toLowerCase(Locale.ROOT) : "unreachable",
+                isLive,
+                isRunning && isMember && !status.getIsWalStalled() && !status.getIsDiskFull(),
+                status.getIncarnation(),
+                status.getShardCount(),
+                status.getLaggingGroupCount(),
+                status.getOutboxGroupCount(),
+                status.getOldestMessageAgeMillis(),
+                status.getCpuTimeNanos() / 1e9,
+                problems,
+                status.getPeersList().stream()
+                        .map(peer -> new Peer(
+                                peer.getNodeName(),
+                                peer.getRoundTripMicros() / 1e3,
+                                peer.getIsSuspected(),
+                                peer.getIsRelayed(),
+                                peer.getHasGrant()))
+                        .toList(),
+                new TreeMap<>(status.getCountersMap()));
+    }
+
+    private static void addProblems(List<String> problems, ShardMap shardMap, NodeStatus status) {
+        if (status.getIsWalStalled()) {
+            problems.add("WAL is stalled");
+        }
+        if (status.getIsDiskFull()) {
+            problems.add("disk is full");
+        }
+        if (status.getShardMapVersion() != shardMap.getVersion()) {
+            problems.add("has shard map version " + status.getShardMapVersion());
+        }
+        if (status.getJoiningShardCount() > 0) {
+            problems.add("copying %d shards".formatted(status.getJoiningShardCount()));
+        }
+        if (status.getLaggingGroupCount() > 0) {
+            problems.add("%d groups lag".formatted(status.getLaggingGroupCount()));
+        }
+        addPeerProblem(problems, status, "no grant from ", peer -> !peer.getHasGrant());
+        addPeerProblem(problems, status, "change backlog for ", PeerStatus::getHasChangeBacklog);
+    }
+
+    private static void addPeerProblem(
+            List<String> problems, NodeStatus status, String prefix, Predicate<PeerStatus> isAffected) {
+        List<String> peerNames = status.getPeersList().stream()
+                .filter(isAffected)
+                .map(PeerStatus::getNodeName)
+                .toList();
+        if (!peerNames.isEmpty()) {
+            problems.add(prefix + String.join(",", peerNames));
+        }
+    }
+}

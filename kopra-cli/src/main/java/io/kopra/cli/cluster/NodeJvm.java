@@ -1,0 +1,80 @@
+package io.kopra.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The JVM options of a node, for {@code kopra start} and for the local cluster.
+ *
+ * @param memoryBytes what the whole process may use; the heap is a part of it
+ * @param processorCount sizes the thread pools; it does not limit CPU time
+ */
+public record NodeJvm(long memoryBytes, int processorCount) {
+    /** Every Kopra JVM needs these, for Netty, RocksDB and Protobuf. */
+    static final List<String> LIBRARY_OPTIONS =
+            List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow");
+
+    private static final String OPTIONS_VARIABLE = "KOPRA_JAVA_OPTIONS";
+    private static final long MIB = 1 << 20;
+    private static final long MIN_HEAP_BYTES = 192 * MIB;
+    private static final long MAX_HEAP_BYTES = 16_384 * MIB;
+    private static final double HEAP_FRACTION = 0.45;
+
+    /** Below this, a full collection is short, and G1's threads and tables would outweigh the heap. */
+    private static final long MIN_G1_HEAP_BYTES = 512 * MIB;
+
+    /** Several local clusters run at once, so a node does not take all that a large machine has. */
+    private static final long MAX_SHARED_MEMORY_BYTES = 6_144 * MIB;
+
+    /** Prints the options of a node that has the machine to itself, one per line, for the launcher. */
+    public static void main(String[] arguments) {
+        new NodeJvm(getMachineMemoryBytes() * 3 / 4, Runtime.getRuntime().availableProcessors())
+                .createOptions(List.of())
+                .forEach(System.out::println);
+    }
+
+    /** Divides half of the machine's memory; the rest is for the page cache, the proxy and the clients. */
+    static NodeJvm computeForSharedMachine(int nodeCount) {
+        int machineProcessorCount = Runtime.getRuntime().availableProcessors();
+        return new NodeJvm(
+                Math.min(getMachineMemoryBytes() / 2 / nodeCount, MAX_SHARED_MEMORY_BYTES),
+                Math.min(Math.max(2 * machineProcessorCount / nodeCount, 2), machineProcessorCount));
+    }
+
+    /** Returns the defaults, then {@code extraOptions}, then those of {@value #OPTIONS_VARIABLE}. Later ones win. */
+    List<String> createOptions(List<String> extraOptions) {
+        List<String> overrides = new ArrayList<>(extraOptions);
+        Pattern.compile("\\S+")
+                .matcher(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
+                .results()
+                .forEach(match -> overrides.add(match.group()));
+        long heapBytes = Math.clamp((long) (memoryBytes * HEAP_FRACTION), MIN_HEAP_BYTES, MAX_HEAP_BYTES);
+        boolean isHeapSmall = heapBytes < MIN_G1_HEAP_BYTES;
+
+        List<String> options = new ArrayList<>(LIBRARY_OPTIONS);
+        options.add("-XX:ActiveProcessorCount=" + processorCount);
+        options.add("-XX:+ExitOnOutOfMemoryError");
+        options.add("-XX:+UseCompactObjectHeaders");
+        // A write to the memory-mapped statistics file can stall a safepoint behind the WAL's fsync.
+        options.add("-XX:+PerfDisableSharedMem");
+        // The JVM refuses two collectors, and an initial heap above the maximum.
+        if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            options.add("-Xmx%dm".formatted(heapBytes / MIB));
+            options.add("-Xms%dm".formatted((isHeapSmall ? heapBytes / 4 : heapBytes) / MIB));
+        }
+        if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            options.addAll(
+                    isHeapSmall ? List.of("-XX:+UseSerialGC") : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+        }
+        options.addAll(overrides);
+        return options;
+    }
+
+    /** Respects a container's limit. */
+    private static long getMachineMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+}

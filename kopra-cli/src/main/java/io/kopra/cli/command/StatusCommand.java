@@ -1,0 +1,109 @@
+package io.kopra.cli.command;
+
+import com.google.gson.JsonObject;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.ClusterStatus;
+import io.kopra.cli.admin.ShardMapReader;
+import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.Json;
+import io.kopra.cli.framework.KopraCommand;
+import io.kopra.cli.framework.Terminal;
+import io.kopra.cli.framework.Text;
+import io.kopra.client.AdminClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show the nodes, the remaining fault tolerance, catch-up and queue lag.")
+public final class StatusCommand implements KopraCommand {
+    private static final Duration CATCH_UP_SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(
+            names = "--node-timeout",
+            paramLabel = "SECONDS",
+            description = "A node that does not answer in this time counts as down. Default: 2.")
+    Duration nodeTimeout = Duration.ofSeconds(2);
+
+    /** {@code secondsLeft} is null while the number of lagging groups does not fall. */
+    record CatchUp(long groupsPerSecond, @Nullable Long secondsLeft) {}
+
+    @Override
+    public CommandResult runCommand(Terminal terminal) throws Exception {
+        try (AdminClient admin = connection.openAdminClient()) {
+            ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
+            long firstSampleNanos = System.nanoTime();
+            ClusterStatus status = ClusterStatus.fetchStatus(admin, shardMap, nodeTimeout);
+            CatchUp catchUp = null;
+            if (status.laggingGroupCount() > 0) {
+                long earlierCount = status.laggingGroupCount();
+                Thread.sleep(CATCH_UP_SAMPLE_INTERVAL.minusNanos(System.nanoTime() - firstSampleNanos));
+                double elapsedSeconds = (System.nanoTime() - firstSampleNanos) / 1e9;
+                status = ClusterStatus.fetchStatus(admin, shardMap, nodeTimeout);
+                catchUp = estimateCatchUp(earlierCount, status.laggingGroupCount(), elapsedSeconds);
+            }
+            JsonObject json = Json.convertToObject(status);
+            json.add("catch_up", catchUp == null ? null : Json.convertToObject(catchUp));
+            return CommandResult.createSuccess(json, formatStatus(status, catchUp));
+        }
+    }
+
+    private static CatchUp estimateCatchUp(long earlierCount, long laggingCount, double elapsedSeconds) {
+        double groupsPerSecond = Math.max(0, earlierCount - laggingCount) / elapsedSeconds;
+        return new CatchUp(
+                Math.round(groupsPerSecond),
+                groupsPerSecond == 0 ? null : (Long) (long) Math.ceil(laggingCount / groupsPerSecond));
+    }
+
+    private static String formatStatus(ClusterStatus status, @Nullable CatchUp catchUp) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Cluster %s, shard map version %d".formatted(status.clusterId(), status.shardMapVersion()));
+        lines.add("Live nodes:       %d of %d, %s"
+                .formatted(
+                        status.liveNodeCount(),
+                        status.nodeCount(),
+                        status.isFullyReplicated() ? "fully replicated" : "not fully replicated"));
+        lines.add("Fault tolerance:  "
+                + (status.unavailableShardCount() > 0
+                        ? "none; %d shards have no majority".formatted(status.unavailableShardCount())
+                        : "%d more of %d sites"
+                                .formatted(
+                                        status.faultTolerance(), status.sites().size())));
+        lines.add("Lagging groups:   " + status.laggingGroupCount() + formatCatchUp(catchUp));
+        lines.add("Queued messages:  "
+                + (status.outboxGroupCount() == 0
+                        ? "none"
+                        : "in %d groups, the oldest for %d ms"
+                                .formatted(status.outboxGroupCount(), status.oldestMessageAgeMs())));
+        lines.add("");
+        lines.add(Text.formatTable(
+                List.of("NODE", "SITE", "ADDRESS", "STATE", "SHARDS", "LAGGING", "PROBLEMS"),
+                status.nodes().stream()
+                        .map(node -> List.of(
+                                node.name(),
+                                node.site(),
+                                node.address(),
+                                node.state(),
+                                node.shardCount(),
+                                node.laggingGroupCount(),
+                                String.join("; ", node.problems())))
+                        .toList()));
+        return String.join("\n", lines);
+    }
+
+    private static String formatCatchUp(@Nullable CatchUp catchUp) {
+        if (catchUp == null) {
+            return "";
+        }
+        return catchUp.secondsLeft() == null
+                ? ", not falling"
+                : ", falling by %d a second, about %d s left"
+                        .formatted(catchUp.groupsPerSecond(), catchUp.secondsLeft());
+    }
+}

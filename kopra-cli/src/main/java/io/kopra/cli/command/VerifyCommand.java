@@ -1,0 +1,9 @@
+package io.kopra.cli.command;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "verify",
+        description = "Check the guarantees under faults.",
+        subcommands = {SimulateCommand.class})
+public final class VerifyCommand {}

@@ -1,0 +1,200 @@
+package io.kopra.cli.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.Change;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.cli.framework.CommandError;
+import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.ExitStatus;
+import io.kopra.cli.framework.Json;
+import io.kopra.cli.framework.KopraCommand;
+import io.kopra.cli.framework.Terminal;
+import io.kopra.cli.framework.Text;
+import io.kopra.client.AsyncKopraClient;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "watch",
+        description = {
+            "Print a group's committed changes, in order and without gaps.",
+            "It runs until --timeout or --count if given, and otherwise until interrupted. With --json it collects the"
+                    + " changes until the timeout."
+        })
+public final class WatchCommand implements KopraCommand {
+    private static final Duration MAX_POLL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MIN_POLL_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final long MAX_JSON_BYTES = 32 << 20;
+    private static final Set<ErrorCode> TRANSIENT_CODES =
+            Set.of(ErrorCode.NO_MAJORITY, ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED);
+
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Mixin
+    DataEncoding encoding = new DataEncoding();
+
+    @Parameters(index = "0", paramLabel = "GROUP")
+    String groupId = "";
+
+    @Option(names = "--after-position", paramLabel = "P", description = "Default: the current position.")
+    @Nullable
+    Long afterPosition;
+
+    @Option(names = "--count", paramLabel = "N", description = "End after N changes.")
+    long maxChangeCount = Long.MAX_VALUE;
+
+    @Option(names = "--json-lines", description = "Print each change as one line of JSON.")
+    boolean isJsonLines;
+
+    private final JsonArray changes = new JsonArray();
+    private long position;
+    private long changeCount;
+    private long jsonBytes;
+    private boolean isFinished;
+
+    /** Why no site serves the watch at present. */
+    private @Nullable RequestError failure;
+
+    @Override
+    public CommandResult runCommand(Terminal terminal) throws Exception {
+        checkArgument(maxChangeCount > 0, "--count must be positive, but is %s", maxChangeCount);
+        checkArgument(afterPosition == null || afterPosition >= 0, "--after-position must not be negative");
+        try (AsyncKopraClient client = connection.openClient()) {
+            position = afterPosition != null
+                    ? afterPosition
+                    : client.executeRead(groupId, ReadRequest.getDefaultInstance(), connection.getTimeout())
+                            .get()
+                            .getPosition();
+            terminal.printProgress("Watching after position " + position);
+            try {
+                followChanges(client, terminal);
+            } catch (InterruptedException _) {
+                // The usual end of a watch.
+            }
+        }
+        CommandResult result = CommandResult.createSuccess(Map.of("position", position, "changes", changes), "");
+        return failure == null ? result : result.withError(ExitStatus.FAILURE, CommandError.fromRequestError(failure));
+    }
+
+    /** Polls on this thread, so a slow reader of the output delays the next poll instead of filling a queue. */
+    private void followChanges(AsyncKopraClient client, Terminal terminal)
+            throws InterruptedException, ExecutionException {
+        boolean hasDeadline = terminal.isJson() || connection.timeout != null;
+        long deadlineNanos = System.nanoTime() + connection.getTimeout().toNanos();
+        do {
+            long remainingNanos = hasDeadline ? deadlineNanos - System.nanoTime() : Long.MAX_VALUE;
+            Duration timeout = Duration.ofNanos(
+                    Math.clamp(remainingNanos, MIN_POLL_TIMEOUT.toNanos(), MAX_POLL_TIMEOUT.toNanos()));
+            try {
+                handleResponse(client.pollChanges(groupId, position, timeout).get(), terminal);
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof KopraException cause)) {
+                    throw e;
+                }
+                handleFailure(cause.getError(), terminal);
+            }
+        } while (!isFinished && (!hasDeadline || deadlineNanos - System.nanoTime() > MIN_POLL_TIMEOUT.toNanos()));
+    }
+
+    private void handleFailure(RequestError error, Terminal terminal) throws InterruptedException {
+        isFinished = !TRANSIENT_CODES.contains(error.getCode());
+        if (failure == null && !isFinished) {
+            terminal.printProgress("Cut off, retrying: "
+                    + Text.escapeText(CommandError.fromRequestError(error).toString()));
+        }
+        failure = error;
+        Thread.sleep(RETRY_DELAY);
+    }
+
+    private void handleResponse(Response response, Terminal terminal) {
+        if (failure != null) {
+            terminal.printProgress("Reconnected");
+            failure = null;
+        }
+        for (Change change : response.getChangesList()) {
+            boolean acceptsMore = printChange(change, terminal);
+            position = change.getPosition();
+            isFinished = !acceptsMore || ++changeCount == maxChangeCount;
+            if (isFinished) {
+                return;
+            }
+        }
+        position = Math.max(position, response.getPosition());
+    }
+
+    /** Returns whether the output accepts more changes. */
+    private boolean printChange(Change change, Terminal terminal) {
+        if (terminal.isJson()) {
+            changes.add(convertToJson(change));
+            jsonBytes += change.getSerializedSize();
+            return jsonBytes < MAX_JSON_BYTES;
+        }
+        if (isJsonLines) {
+            return terminal.printLine(Json.formatValue(convertToJson(change)));
+        }
+        return terminal.printLine(change.getMutationsList().stream()
+                .map(mutation -> change.getPosition() + "\t" + getKind(mutation) + "\t"
+                        + getFields(mutation).values().stream()
+                                .map(encoding::formatBytes)
+                                .collect(Collectors.joining("\t")))
+                .collect(Collectors.joining("\n")));
+    }
+
+    private JsonObject convertToJson(Change change) {
+        JsonArray mutations = new JsonArray();
+        for (Mutation mutation : change.getMutationsList()) {
+            JsonObject mutationJson = new JsonObject();
+            mutationJson.addProperty("kind", getKind(mutation));
+            getFields(mutation).forEach((name, bytes) -> encoding.addField(mutationJson, name, bytes));
+            mutations.add(mutationJson);
+        }
+        JsonObject json = new JsonObject();
+        json.addProperty("position", change.getPosition());
+        json.add("mutations", mutations);
+        return json;
+    }
+
+    private static String getKind(Mutation mutation) {
+        return mutation.getKindCase().name().toLowerCase(Locale.ROOT);
+    }
+
+    private static ImmutableMap<String, ByteString> getFields(Mutation mutation) {
+        return switch (mutation.getKindCase()) {
+            case PUT ->
+                ImmutableMap.of(
+                        "key",
+                        mutation.getPut().getKey(),
+                        "value",
+                        mutation.getPut().getValue());
+            case DELETE -> ImmutableMap.of("key", mutation.getDelete());
+            case DELETE_RANGE ->
+                ImmutableMap.of(
+                        "start",
+                        mutation.getDeleteRange().getStart(),
+                        "end",
+                        mutation.getDeleteRange().getEnd());
+            case KIND_NOT_SET -> ImmutableMap.of();
+        };
+    }
+}

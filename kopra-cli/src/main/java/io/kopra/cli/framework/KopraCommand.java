@@ -1,0 +1,9 @@
+package io.kopra.cli.framework;
+
+/**
+ * A leaf command, with picocli's annotations. It returns its result and never writes to standard output itself, so that
+ * the output of {@code --json} is one object. SIGINT and SIGTERM interrupt the thread that runs it.
+ */
+public interface KopraCommand {
+    CommandResult runCommand(Terminal terminal) throws Exception;
+}

@@ -7,13 +7,19 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.membership.startup.Applicant;
+import io.kopra.core.membership.startup.Runs;
+import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
@@ -41,8 +47,11 @@ public final class Node {
     private final BatchWriter batches;
     /** Null once the node runs. */
     private @Nullable RecoveredState recovered;
-    /** The map that the node starts with; null while it is empty. */
-    private @Nullable ShardMap startingShardMap;
+
+    private final Applicant applicant;
+
+    /** Null while the node is empty. */
+    private @Nullable StartupCheck startupCheck;
 
     private @Nullable RunningNode running;
 
@@ -57,13 +66,14 @@ public final class Node {
         RecoveredState state = Recovery.recoverState(environment.storage());
         recovered = state;
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
+        applicant = new Applicant(runtime, this::becomeMember);
         NodeRecord nodeRecord = state.nodeRecord();
         if (nodeRecord != null) {
             if (!nodeRecord.getNodeName().equals(settings.nodeName())) {
                 throw new IllegalStateException("The data directory belongs to node %s of cluster %s, not to node %s"
                         .formatted(nodeRecord.getNodeName(), nodeRecord.getClusterId(), settings.nodeName()));
             }
-            startIncarnation(nodeRecord, Objects.requireNonNull(state.shardMap()), () -> {});
+            startCheck(nodeRecord, Objects.requireNonNull(state.shardMap()));
         }
     }
 
@@ -74,45 +84,68 @@ public final class Node {
      */
     public void initialize(ShardMap shardMap, Runnable onDurable) {
         String nodeName = runtime.settings().nodeName();
-        if (startingShardMap != null) {
+        ShardMap current = getShardMap();
+        if (current != null) {
             throw new IllegalStateException(
-                    "Node %s already belongs to cluster %s".formatted(nodeName, startingShardMap.getClusterId()));
+                    "Node %s already belongs to cluster %s".formatted(nodeName, current.getClusterId()));
         }
-        Member member = shardMap.getMembersList().stream()
-                .filter(candidate -> candidate.getNodeName().equals(nodeName))
-                .findFirst()
-                .orElseThrow(() -> new IllegalStateException("The shard map has no node named " + nodeName));
-        batches.saveShardMap(shardMap);
+        Member member = ShardRecords.findMemberByName(shardMap, nodeName);
+        if (member == null || shardMap.getVersion() != 1) {
+            throw new IllegalStateException("The shard map must have version 1 and a node named " + nodeName);
+        }
+        becomeMember(shardMap, member);
+        batches.runAfterSync(onDurable);
+    }
+
+    /** Even a new member is checked, in case it is a wiped node that was given the first map a second time. */
+    private void becomeMember(ShardMap shardMap, Member member) {
         NodeRecord nodeRecord = NodeRecord.newBuilder()
                 .setClusterId(shardMap.getClusterId())
-                .setNodeName(nodeName)
+                .setNodeName(member.getNodeName())
                 .setMemberId(member.getMemberId())
                 .setSite(member.getSite())
                 .setShardCount(shardMap.getShardsCount())
                 .build();
-        startIncarnation(nodeRecord, shardMap, onDurable);
+        batches.saveShardMap(shardMap);
+        batches.saveNodeRecord(nodeRecord);
+        startCheck(nodeRecord, shardMap);
+    }
+
+    private void startCheck(NodeRecord nodeRecord, ShardMap shardMap) {
+        startupCheck =
+                new StartupCheck(runtime, nodeRecord, shardMap, batches.getSyncedSequence(), this::startIncarnation);
     }
 
     /** Makes the next incarnation durable, and only then takes part in the protocol. */
-    private void startIncarnation(NodeRecord previous, ShardMap shardMap, Runnable onRunning) {
-        startingShardMap = shardMap;
-        NodeRecord nodeRecord = previous.toBuilder()
-                .setIncarnation(previous.getIncarnation() + 1)
+    private void startIncarnation() {
+        StartupCheck check = Objects.requireNonNull(startupCheck);
+        RecoveredState state = Objects.requireNonNull(recovered);
+        NodeRecord previous = check.getNodeRecord();
+        NodeRecord nodeRecord = Runs.startRun(previous, state.lastSequence(), runtime)
                 .setMaxLeaseNanos(Math.max(
                         previous.getMaxLeaseNanos(), runtime.intervals().leaseNanos()))
                 .build();
+        if (!Objects.equals(check.getShardMap(), state.shardMap())) {
+            batches.saveShardMap(check.getShardMap());
+        }
         batches.saveNodeRecord(nodeRecord);
         batches.runAfterSync(() -> {
-            running = new RunningNode(
-                    runtime, batches, nodeRecord, shardMap, Objects.requireNonNull(recovered), evaluator);
+            running = new RunningNode(runtime, batches, nodeRecord, check.getShardMap(), state, evaluator);
             recovered = null;
-            onRunning.run();
+            check.getConfirmedRecords().forEach(running.getRollbackGuard()::confirmProgress);
         });
     }
 
     public void receiveFrame(Frame frame) {
+        if (frame.getFormatVersion() != FORMAT_VERSION) {
+            return;
+        }
         if (running != null) {
             running.receiveFrame(frame);
+        } else if (startupCheck != null) {
+            startupCheck.receiveFrame(frame);
+        } else {
+            applicant.receiveFrame(frame);
         }
     }
 
@@ -148,7 +181,7 @@ public final class Node {
 
     /** Returns the cached shard map, or null if the node is empty. */
     public @Nullable ShardMap getShardMap() {
-        return running == null ? startingShardMap : running.getShardMap();
+        return running != null ? running.getShardMap() : startupCheck == null ? null : startupCheck.getShardMap();
     }
 
     /** Returns the status, without the CPU time. */
@@ -164,6 +197,11 @@ public final class Node {
         }
         if (running != null) {
             new Inspector(running.getRoles()).fillStatus(status);
+        } else if (startupCheck != null) {
+            status.setMemberId(startupCheck.getNodeRecord().getMemberId())
+                    .setWaitingReason(startupCheck.describeWait());
+        } else {
+            status.setWaitingReason(applicant.describeWait());
         }
         return status.build();
     }
@@ -172,7 +210,7 @@ public final class Node {
         if (running != null) {
             return NodeState.RUNNING;
         }
-        return startingShardMap == null ? NodeState.EMPTY : NodeState.STARTING;
+        return startupCheck == null ? NodeState.EMPTY : NodeState.STARTING;
     }
 
     /** Describes the local replica. Throws {@link KopraException} if the node is not running or the id is invalid. */
@@ -186,10 +224,23 @@ public final class Node {
         new Inspector(getRunningNode().getRoles()).listGroups(request, onPage);
     }
 
+    /**
+     * Commits an operator's change, and passes null or the reason for a failure to {@code onFinished}. Throws {@link
+     * KopraException} if the node is not running.
+     */
+    public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
+        if (running == null && startupCheck != null) {
+            startupCheck.skipLostMembers(change.getDeclareLost().getMemberIdsList());
+        }
+        getRunningNode().getMembership().changeMembership(change, onFinished);
+    }
+
     private RunningNode getRunningNode() {
         if (running == null) {
             throw new KopraException(
-                    ErrorCode.UNAVAILABLE,
+                    startupCheck != null && startupCheck.lacksMajority()
+                            ? ErrorCode.NO_MAJORITY
+                            : ErrorCode.UNAVAILABLE,
                     "Node %s is in state %s".formatted(runtime.settings().nodeName(), getState()));
         }
         return running;

@@ -1,6 +1,7 @@
 package io.kopra.core;
 
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
@@ -8,8 +9,13 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
+import io.kopra.core.membership.Membership;
+import io.kopra.core.membership.startup.RollbackGuard;
+import io.kopra.core.membership.startup.Runs;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.Route;
@@ -19,14 +25,19 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node that is a member of a cluster and takes part in the protocol: frames in, frames and WAL batches out. */
-final class RunningNode {
+final class RunningNode implements Membership.Host {
     private final NodeContext context;
     private final Topology topology;
     private final PeerRecords peerRecords;
     private final Roles roles;
+    private final RollbackGuard rollbackGuard;
+    private final Membership membership;
+    private final long runId;
 
     /** {@code nodeRecord} is durable, and has the incarnation of this process. */
     RunningNode(
@@ -46,14 +57,31 @@ final class RunningNode {
         // The first incarnation of a member has granted nothing.
         roles = new Roles(
                 context, recovered, peerRecords, incarnation == 1 ? 0 : nodeRecord.getMaxLeaseNanos(), evaluator);
+        runId = nodeRecord.getRunsList().getLast().getRunId();
+        rollbackGuard = new RollbackGuard(context, nodeRecord, peerRecords);
+        membership = new Membership(context, this, roles.changeLog, recovered, nodeRecord.getMaxLeaseNanos());
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), () -> {
             roles.runTick();
+            membership.runTick();
             peerRecords.saveChanges();
         });
     }
 
     Roles getRoles() {
         return roles;
+    }
+
+    RollbackGuard getRollbackGuard() {
+        return rollbackGuard;
+    }
+
+    Membership getMembership() {
+        return membership;
+    }
+
+    @Override
+    public void submitCall(Call call, Consumer<Response> onResponse) {
+        roles.submitCall(call, onResponse);
     }
 
     ShardMap getShardMap() {
@@ -66,14 +94,14 @@ final class RunningNode {
                 .setClusterId(getShardMap().getClusterId())
                 .setSenderMemberId(topology.getMemberId())
                 .setSenderIncarnation(context.incarnation())
+                .setSenderRunId(runId)
                 .setSenderAddress(context.runtime().settings().address())
                 .setSyncedSequence(context.batches().getSyncedVoteSequence())
                 .setShardMapVersion(getShardMap().getVersion());
     }
 
     void receiveFrame(Frame frame) {
-        if (frame.getFormatVersion() != Node.FORMAT_VERSION
-                || !frame.getClusterId().equals(getShardMap().getClusterId())) {
+        if (!frame.getClusterId().equals(getShardMap().getClusterId())) {
             return;
         }
         if (frame.getRoute() == Route.TO_RELAY) {
@@ -86,6 +114,11 @@ final class RunningNode {
         if (frame.getShardMapVersion() != getShardMap().getVersion()) {
             context.messenger().exchangeShardMaps(frame);
         }
+        for (NodeMessage message : frame.getNodeMessagesList()) {
+            if (message.hasHandshake()) {
+                receiveHandshake(frame, message.getHandshake());
+            }
+        }
         Member sender = topology.findMember(frame.getSenderMemberId());
         if (sender == null
                 || frame.getReceiverMemberId() != topology.getMemberId()
@@ -93,16 +126,25 @@ final class RunningNode {
             return;
         }
         Peer peer = topology.findPeer(sender.getMemberId());
-        if (peer != null) {
-            peerRecords.noteProgress(frame);
+        roles.grantor.noteAdoptedMap(sender.getMemberId(), frame.getShardMapVersion());
+        if (peer != null && !rollbackGuard.admitFrame(frame)) {
+            return;
         }
         for (GroupMessage message : frame.getGroupMessagesList()) {
             receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
-            receiveNodeMessage(frame, peer, message);
+            receiveNodeMessage(frame, sender, peer, message);
         }
         submitBatchIfFull();
+    }
+
+    private void receiveHandshake(Frame frame, Handshake handshake) {
+        if (handshake.hasAdmissionRequest()) {
+            membership.handleAdmissionRequest(handshake.getAdmissionRequest());
+        } else {
+            rollbackGuard.handleHandshake(frame, handshake);
+        }
     }
 
     private void receiveGroupMessage(int site, int memberId, long shardMapVersion, GroupMessage message) {
@@ -129,11 +171,13 @@ final class RunningNode {
         }
     }
 
-    private void receiveNodeMessage(Frame frame, @Nullable Peer peer, NodeMessage message) {
+    private void receiveNodeMessage(Frame frame, Member sender, @Nullable Peer peer, NodeMessage message) {
         if (message.hasForwardedCall()) {
             roles.forwarder.handleCall(frame.getSenderMemberId(), message.getForwardedCall(), roles.calls);
         } else if (message.hasForwardedResponse()) {
             roles.forwarder.handleResponse(message.getForwardedResponse());
+        } else if (message.hasMembership()) {
+            membership.handleMessage(sender, message.getMembership());
         } else if (peer != null) {
             switch (message.getKindCase()) {
                 case HEARTBEAT -> context.detector().handleHeartbeat(peer, message.getHeartbeat(), frame);
@@ -141,26 +185,27 @@ final class RunningNode {
                 case LEASE_REQUEST ->
                     roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
                 case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply());
-                case FORWARDED_CALL, FORWARDED_RESPONSE, KIND_NOT_SET -> {}
+                case FORWARDED_CALL, FORWARDED_RESPONSE, HANDSHAKE, MEMBERSHIP, KIND_NOT_SET -> {}
             }
         }
     }
 
     /** Switches to a newer map. Messages made under the old one leave first, with its version. */
-    private void adoptShardMap(ShardMap shardMap) {
+    @Override
+    public void adoptShardMap(ShardMap shardMap) {
+        String removal = Runs.findRemoval(shardMap, topology.getMemberId());
+        if (removal != null) {
+            context.runtime().environment().dataLossHandler().accept(removal);
+            return;
+        }
         runLocalWork();
         context.messenger().flushFrames(Long.MAX_VALUE);
         ShardMap previous = getShardMap();
+        List<Peer> previousPeers = List.copyOf(topology.getPeers());
         topology.adoptShardMap(shardMap, context.getNowNanos());
-        for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
-            for (int site = 0; site < shardMap.getSitesCount(); site++) {
-                int formerId = previous.getShards(shard).getMemberIds(site);
-                if (formerId != shardMap.getShards(shard).getMemberIds(site)) {
-                    roles.grantor.handleReplacedMember(site, formerId);
-                }
-            }
-        }
         context.batches().saveShardMap(shardMap);
+        roles.grantor.handleNewMap(previous);
+        membership.handleNewMap(previousPeers);
     }
 
     /** Returns when the next frame or batch is due. */

@@ -102,6 +102,9 @@ public final class BackgroundRepair {
             if (groupId == null) {
                 return;
             }
+            if (context.topology().findVotersIfVoting(context.topology().computeShard(groupId)) == null) {
+                continue;
+            }
             loadingCount++;
             context.replicas().withReplica(groupId, replica -> {
                 loadingCount--;
@@ -124,7 +127,7 @@ public final class BackgroundRepair {
     }
 
     private void startRepair(WorkKind kind, Replica replica) {
-        if (!kind.isIn(replica.getWorkKinds())) {
+        if (!kind.isIn(replica.getWorkKinds()) || context.findVoters(replica) == null) {
             context.replicas().updateWorkIndex(replica);
             return;
         }

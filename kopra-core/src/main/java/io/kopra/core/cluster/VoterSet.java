@@ -74,12 +74,17 @@ public final class VoterSet {
 
     /** Returns the voting sites that are this node or a peer that matches {@code filter}. */
     public int selectSites(Predicate<Peer> filter) {
+        return selectMemberSites(filter) & getVotingSites();
+    }
+
+    /** Like {@link #selectSites}, and includes the sites that are joining. */
+    public int selectMemberSites(Predicate<Peer> filter) {
         int sites = 0;
         for (int site = 0; site < peers.length; site++) {
             Peer peer = peers[site];
             sites |= peer == null || filter.test(peer) ? SiteSets.of(site) : 0;
         }
-        return sites & getVotingSites();
+        return sites;
     }
 
     /** Returns the measured round trip between two sites, or {@link Integer#MAX_VALUE} if it is unknown. */

@@ -104,6 +104,28 @@ public final class ChangeLog {
                 replica.getActivity()));
     }
 
+    /** Lists the log of a replica that this node has copied, to all but {@code heldSites}. A crash may lose that. */
+    public void addCopiedGroup(Replica replica, int heldSites) {
+        Mark logEnd = replica.getLogEnd();
+        Activity report = new Activity();
+        report.heldAccept = logEnd;
+        report.heldSites = heldSites;
+        context.batches()
+                .runAfterLazySync(() -> recentAccepts.add(new RecentAccept(
+                        context.batches().getSyncedSequence(),
+                        context.getNowNanos(),
+                        replica.getGroupId(),
+                        replica.getShard(),
+                        logEnd,
+                        0,
+                        report)));
+    }
+
+    /** Returns whether everything that batches through {@code sequence} had to list is in the stored lists. */
+    public boolean isSettledThrough(long sequence) {
+        return getNeededSequence() > sequence;
+    }
+
     /** Returns the first WAL batch from which recovery must rebuild the recent accepts. */
     public long getNeededSequence() {
         RecentAccept oldest = recentAccepts.peek();

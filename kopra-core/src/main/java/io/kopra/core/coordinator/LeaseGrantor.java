@@ -1,14 +1,15 @@
 package io.kopra.core.coordinator;
 
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.runtime.EventCounts;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -21,11 +22,17 @@ public final class LeaseGrantor {
         boolean isReadingStore;
     }
 
+    /** The grants to a member that lost its vote in some shard at {@code shardMapVersion}, and may not know it. */
+    private record FormerGrant(int site, long shardMapVersion, long untilNanos) {}
+
     private final NodeContext context;
     private final ChangeLog changeLog;
     private final Map<Integer, Holder> holders = new HashMap<>();
-    /** By site, the end of the grants that are not attributed to its current voters. */
-    private final long[] formerGrantsUntilNanos;
+    /** By member id. */
+    private final Map<Integer, FormerGrant> formerGrants = new HashMap<>();
+
+    /** The end of the grants that an earlier incarnation may have issued, to any site. */
+    private final long earlierGrantsUntilNanos;
 
     private long lastReplyId;
 
@@ -33,8 +40,7 @@ public final class LeaseGrantor {
     public LeaseGrantor(NodeContext context, ChangeLog changeLog, long maxLeaseNanos) {
         this.context = context;
         this.changeLog = changeLog;
-        formerGrantsUntilNanos = new long[context.topology().getSiteCount()];
-        Arrays.fill(formerGrantsUntilNanos, context.getNowNanos() + maxLeaseNanos);
+        earlierGrantsUntilNanos = context.getNowNanos() + maxLeaseNanos;
         lastReplyId = (long) context.incarnation() << 40;
     }
 
@@ -101,18 +107,38 @@ public final class LeaseGrantor {
 
     /** Returns how long a grant that this node has issued so far can still be used at {@code site}. */
     public long getGrantLeftNanos(VoterSet voters, int site) {
-        long untilNanos = formerGrantsUntilNanos[site];
+        long untilNanos = earlierGrantsUntilNanos;
+        if (!formerGrants.isEmpty()) {
+            formerGrants.values().removeIf(grant -> grant.untilNanos() <= context.getNowNanos());
+            for (FormerGrant grant : formerGrants.values()) {
+                untilNanos = grant.site() == site ? Math.max(untilNanos, grant.untilNanos()) : untilNanos;
+            }
+        }
         if (voters.isVoting(site)) {
             untilNanos = Math.max(untilNanos, getHolder(voters.getMemberId(site)).grantedUntilNanos);
         }
         return Math.max(0, untilNanos - context.getNowNanos());
     }
 
-    /** Counts the grants to a member that has lost a shard as grants to its site. */
-    public void handleReplacedMember(int site, int memberId) {
-        formerGrantsUntilNanos[site] = Math.max(formerGrantsUntilNanos[site], getHolder(memberId).grantedUntilNanos);
-        if (context.topology().findMember(memberId) == null) {
-            changeLog.trimStoredChanges(memberId, Long.MAX_VALUE);
+    /** Counts the grants to each member that was a voter in {@code previous}, and is not now, as grants to its site. */
+    public void handleNewMap(ShardMap previous) {
+        ShardMap current = context.topology().getShardMap();
+        for (int shard = 0; shard < current.getShardsCount(); shard++) {
+            for (int site = 0; site < current.getSitesCount(); site++) {
+                int voterId = ShardRecords.getVoterId(previous.getShards(shard), site);
+                Holder holder = holders.get(voterId);
+                if (holder != null && voterId != ShardRecords.getVoterId(current.getShards(shard), site)) {
+                    formerGrants.put(voterId, new FormerGrant(site, current.getVersion(), holder.grantedUntilNanos));
+                }
+            }
+        }
+    }
+
+    /** A former voter that knows of its replacement serves no more reads there, so a planned move waits for no lease. */
+    public void noteAdoptedMap(int memberId, long shardMapVersion) {
+        FormerGrant grant = formerGrants.get(memberId);
+        if (grant != null && shardMapVersion >= grant.shardMapVersion()) {
+            formerGrants.remove(memberId);
         }
     }
 

@@ -45,15 +45,38 @@ public final class PeerRecords {
         }
     }
 
-    /** Notes how far the sender of {@code frame} has got, so that a rollback of its disk can be detected. */
-    public void noteProgress(Frame frame) {
+    /**
+     * Notes how far the sender of {@code frame} has got, so that a rollback of its disk can be detected. Returns false,
+     * and keeps the record, if that is of another incarnation.
+     */
+    public boolean tryNoteProgress(Frame frame) {
         PeerRecord.Builder record = getBuilder(frame.getSenderMemberId());
-        if (frame.getSenderIncarnation() > record.getIncarnation()
-                || frame.getSyncedSequence() > record.getSyncedSequence()) {
-            record.setIncarnation(Math.max(record.getIncarnation(), frame.getSenderIncarnation()));
-            record.setSyncedSequence(Math.max(record.getSyncedSequence(), frame.getSyncedSequence()));
+        if (record.getRunId() == 0) {
+            startRecord(record, frame);
+        } else if (record.getRunId() != frame.getSenderRunId()) {
+            return false;
+        } else if (frame.getSyncedSequence() > record.getSyncedSequence()) {
+            record.setSyncedSequence(frame.getSyncedSequence());
             isChanged = true;
         }
+        return true;
+    }
+
+    /** Moves on to the sender's incarnation, if its disk holds all the progress on record. */
+    public void noteConfirmedRestart(Frame frame, PeerRecord confirmed) {
+        PeerRecord.Builder record = getBuilder(frame.getSenderMemberId());
+        if (record.getRunId() == confirmed.getRunId()
+                && record.getSyncedSequence() <= confirmed.getSyncedSequence()
+                && record.getIncarnation() < frame.getSenderIncarnation()) {
+            startRecord(record, frame);
+        }
+    }
+
+    private void startRecord(PeerRecord.Builder record, Frame frame) {
+        record.setIncarnation(frame.getSenderIncarnation())
+                .setRunId(frame.getSenderRunId())
+                .setSyncedSequence(frame.getSyncedSequence());
+        isChanged = true;
     }
 
     public void saveChanges() {

@@ -41,7 +41,7 @@ public final class ShardMaps {
         for (int site = 0; site < sites.size(); site++) {
             assignShards(shardMap, site);
         }
-        return shardMap.build();
+        return shardMap.setLastMemberId(nodes.size()).build();
     }
 
     private static void assignShards(ShardMap.Builder shardMap, int site) {
@@ -54,8 +54,11 @@ public final class ShardMaps {
                     .formatted(shardMap.getSites(site).getName(), members.size(), shardCount));
         }
         for (int shard = 0; shard < shardCount; shard++) {
-            Member voter = members.get((int) ((long) shard * members.size() / shardCount));
-            shardMap.getShardsBuilder(shard).addMemberIds(voter.getMemberId());
+            int voterId = members.get((int) ((long) shard * members.size() / shardCount))
+                    .getMemberId();
+            shardMap.getShardsBuilder(shard).addMemberIds(voterId);
+            Member.Builder voter = shardMap.getMembersBuilder(voterId - 1);
+            voter.setFirstShard(shard - voter.getShardCount()).setShardCount(voter.getShardCount() + 1);
         }
     }
 

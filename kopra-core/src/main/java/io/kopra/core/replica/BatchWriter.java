@@ -78,7 +78,7 @@ public final class BatchWriter {
         return writtenSequence;
     }
 
-    /** Returns the last batch of this process that held a group record and is synced. */
+    /** Returns the last batch of this process that held a group record or metadata, and is synced. */
     public long getSyncedVoteSequence() {
         return syncedVoteSequence;
     }
@@ -144,6 +144,12 @@ public final class BatchWriter {
                 : new StoreWrite.Delete(Table.METADATA, write.getKey());
     }
 
+    /** Deletes the shard's replicas. No record of its groups may follow in this batch. */
+    void saveDroppedShard(int shard) {
+        records.addDroppedShards(shard);
+        ReplicaCodec.deleteShard(shard, openSequence, getOpenWrites());
+    }
+
     public void saveSettledSequence(long sequence) {
         records.setSettledSequence(sequence);
         startLinger();
@@ -193,7 +199,7 @@ public final class BatchWriter {
     public void submitBatch(long neededSequence) {
         long sequence = openSequence++;
         long batchBytes = openBytes + BATCH_OVERHEAD_BYTES;
-        boolean hasVotes = records.getGroupRecordsCount() > 0;
+        boolean hasVotes = records.getGroupRecordsCount() > 0 || records.getMetadataWritesCount() > 0;
         List<Runnable> afterSync = syncActions;
         List<Runnable> afterWrite = writeActions;
         redoSequence = Math.max(redoSequence, Math.min(neededSequence, sequence + 1));

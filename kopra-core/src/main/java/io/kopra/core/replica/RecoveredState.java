@@ -4,6 +4,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.NodeRecord;
 import java.util.Collection;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param redoSequence the first batch that was replayed, or {@code lastSequence + 1}
  * @param dirtyReplicas the replicas that are ahead of their stored headers, in order of first change
  * @param unsettledAccepts the accepts that were in the recent change list, in WAL order
- * @param behindCount the number of groups that are {@link WorkKind#BEHIND}
+ * @param behindCounts by shard, the number of groups that are {@link WorkKind#BEHIND}
  */
 public record RecoveredState(
         @Nullable NodeRecord nodeRecord,
@@ -22,6 +23,6 @@ public record RecoveredState(
         long redoSequence,
         Collection<Replica> dirtyReplicas,
         Collection<LoggedAccept> unsettledAccepts,
-        long behindCount) {
+        Map<Integer, Long> behindCounts) {
     public record LoggedAccept(long sequence, String groupId, Mark logEnd) {}
 }

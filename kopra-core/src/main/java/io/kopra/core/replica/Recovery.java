@@ -16,6 +16,7 @@ import io.kopra.core.proto.WalBatch;
 import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class Recovery implements Replica.Effector {
     private final Storage storage;
     private final Map<String, Replica> dirtyReplicas = new LinkedHashMap<>();
     private final ArrayDeque<RecoveredState.LoggedAccept> unsettledAccepts = new ArrayDeque<>();
+    private final Map<Integer, Long> dropSequences = new HashMap<>();
     private @Nullable NodeRecord nodeRecord;
     private List<StoreWrite> writes = new ArrayList<>();
     private long firstSequence = Long.MAX_VALUE;
@@ -55,7 +57,12 @@ public final class Recovery implements Replica.Effector {
     }
 
     private List<StoreWrite> replayBatch(long sequence, WalBatch batch) {
-        firstSequence = Math.min(firstSequence, sequence);
+        if (firstSequence == Long.MAX_VALUE) {
+            firstSequence = sequence;
+            try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+                dropSequences.putAll(StoreKeys.readShardValues(snapshot, StoreKeys.DROP_SEQUENCES));
+            }
+        }
         writes = new ArrayList<>();
         if (batch.hasNodeRecord()) {
             nodeRecord = batch.getNodeRecord();
@@ -65,6 +72,12 @@ public final class Recovery implements Replica.Effector {
         if (batch.getGroupRecordsCount() > 0) {
             try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
                 batch.getGroupRecordsList().forEach(record -> replayRecord(snapshot, sequence, record));
+            }
+        }
+        for (int shard : batch.getDroppedShardsList()) {
+            if (!isDroppedInStore(shard, sequence)) {
+                dirtyReplicas.values().removeIf(replica -> replica.getShard() == shard);
+                ReplicaCodec.deleteShard(shard, sequence, writes);
             }
         }
         while (!unsettledAccepts.isEmpty() && unsettledAccepts.element().sequence() <= batch.getSettledSequence()) {
@@ -88,7 +101,7 @@ public final class Recovery implements Replica.Effector {
             }
             int shard = Shards.computeShard(groupId, nodeRecord.getShardCount());
             replica = ReplicaCodec.loadReplica(snapshot, groupId, shard, nodeRecord.getSite());
-            if (replica.lastSequence >= sequence) {
+            if (replica.lastSequence >= sequence || isDroppedInStore(shard, sequence)) {
                 return;
             }
             replica.dirtySequence = sequence;
@@ -98,18 +111,24 @@ public final class Recovery implements Replica.Effector {
         replica.applyRecord(record, this);
     }
 
-    private long countBehindGroups(StoreSnapshot snapshot) {
-        long[] count = {0};
+    /** Returns whether the store has already deleted what batch {@code sequence} did to the shard. */
+    private boolean isDroppedInStore(int shard, long sequence) {
+        return dropSequences.getOrDefault(shard, 0L) >= sequence;
+    }
+
+    private Map<Integer, Long> countBehindGroups(StoreSnapshot snapshot) {
+        Map<Integer, Long> counts = new HashMap<>();
         ByteString start = StoreKeys.createWorkKey(WorkKind.BEHIND, ByteString.EMPTY);
-        snapshot.scanRange(Table.METADATA, start, start.concat(StoreKeys.GROUP_END), false, (_, _) -> {
-            count[0]++;
+        snapshot.scanRange(Table.METADATA, start, start.concat(StoreKeys.GROUP_END), false, (key, _) -> {
+            counts.merge(StoreKeys.parseShard(key.substring(start.size())), 1L, Long::sum);
             return true;
         });
         for (Replica replica : dirtyReplicas.values()) {
-            count[0] += Boolean.compare(
+            long change = Boolean.compare(
                     WorkKind.BEHIND.isIn(replica.getWorkKinds()), WorkKind.BEHIND.isIn(replica.storedWorkKinds));
+            counts.merge(replica.getShard(), change, Long::sum);
         }
-        return count[0];
+        return counts;
     }
 
     private static <T> @Nullable T readMetadata(StoreSnapshot snapshot, ByteString key, Parser<T> parser) {

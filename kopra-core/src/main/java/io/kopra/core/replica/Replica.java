@@ -260,6 +260,9 @@ public final class Replica {
         if (record.hasAccepted()) {
             acceptEntries(record.getAccepted());
         }
+        if (record.hasCopiedTail()) {
+            replaceTail(record.getCopiedTail());
+        }
         while (commitPosition < record.getCommitPosition()) {
             commitNextEntry(effector);
         }
@@ -282,15 +285,20 @@ public final class Replica {
     }
 
     private void acceptEntries(AcceptedEntries accepted) {
+        if (Ballots.isHigher(promisedBallot, accepted.getBallot())) {
+            throw createViolation(
+                    "Accept is below the promise: round=" + accepted.getBallot().getRound());
+        }
+        replaceTail(accepted);
+    }
+
+    private void replaceTail(AcceptedEntries accepted) {
         long firstPosition = accepted.getFirstPosition();
-        if (firstPosition <= commitPosition
-                || firstPosition > lastPosition + 1
-                || Ballots.isHigher(promisedBallot, accepted.getBallot())) {
-            throw createViolation("Invalid accept: firstPosition=%d, round=%d"
-                    .formatted(firstPosition, accepted.getBallot().getRound()));
+        if (firstPosition <= commitPosition || firstPosition > lastPosition + 1) {
+            throw createViolation("Invalid accept: firstPosition=" + firstPosition);
         }
         raisePromise(accepted.getBallot());
-        acceptedBallot = promisedBallot;
+        acceptedBallot = Ballots.isSame(promisedBallot, accepted.getBallot()) ? promisedBallot : accepted.getBallot();
         if (heapEntries != null && firstPosition <= lastPosition) {
             heapEntries
                     .subList((int) (firstPosition - getFirstHeapPosition()), heapEntries.size())

@@ -11,11 +11,13 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +53,19 @@ public final class ReplicaCache {
     private final List<Replica> requestedWriteBacks = new ArrayList<>();
     private final List<CommitListener> commitListeners = new ArrayList<>();
     private final Replica.Effector effector = new LiveEffector();
-    private long behindCount;
+    private final long[] behindCounts;
+
+    /** The shards whose deletion has not reached the store. Their groups cannot be loaded until it has. */
+    private final BitSet droppingShards = new BitSet();
+
     private int waitingActionCount;
 
     public ReplicaCache(NodeRuntime runtime, Topology topology, BatchWriter batches, RecoveredState recovered) {
         this.runtime = runtime;
         this.topology = topology;
         this.batches = batches;
-        behindCount = recovered.behindCount();
+        behindCounts = new long[topology.getShardMap().getShardsCount()];
+        recovered.behindCounts().forEach((shard, count) -> behindCounts[shard] = count);
         for (Replica replica : recovered.dirtyReplicas()) {
             insertReplica(replica);
             dirtyQueue.add(new DirtyReplica(replica, replica.dirtySequence));
@@ -69,9 +76,11 @@ public final class ReplicaCache {
         commitListeners.add(listener);
     }
 
-    /** Returns the number of groups on this node, cached or not, that are {@link WorkKind#BEHIND}. */
+    /** Returns the number of groups in this node's shards, cached or not, that are {@link WorkKind#BEHIND}. */
     public long getBehindCount() {
-        return behindCount;
+        return IntStream.range(0, behindCounts.length)
+                .mapToLong(shard -> topology.findVoters(shard) == null ? 0 : behindCounts[shard])
+                .sum();
     }
 
     /** Returns whether so much work waits for the disk that new work should be dropped. */
@@ -100,9 +109,18 @@ public final class ReplicaCache {
     }
 
     private List<Consumer<Replica>> startLoad(String groupId) {
+        List<Consumer<Replica>> actions = new ArrayList<>(2);
+        loadReplica(groupId, actions);
+        return actions;
+    }
+
+    private void loadReplica(String groupId, List<Consumer<Replica>> actions) {
         int shard = topology.computeShard(groupId);
         int site = topology.getSite();
-        List<Consumer<Replica>> actions = new ArrayList<>(2);
+        if (droppingShards.get(shard)) {
+            batches.runAfterWrite(() -> loadReplica(groupId, actions));
+            return;
+        }
         runtime.events().countEvent(EventCounts.Event.LOADED_REPLICAS);
         runtime.queryStore(snapshot -> ReplicaCodec.loadReplica(snapshot, groupId, shard, site), replica -> {
             loadingGroups.remove(groupId);
@@ -110,7 +128,37 @@ public final class ReplicaCache {
             insertReplica(replica);
             actions.forEach(action -> action.accept(replica));
         });
-        return actions;
+    }
+
+    /** Deletes the replicas of those of {@code shards} in which no group is in use, and returns these shards. */
+    public BitSet dropIdleShards(BitSet shards) {
+        BitSet idleShards = (BitSet) shards.clone();
+        idleShards.andNot(droppingShards);
+        loadingGroups.keySet().forEach(groupId -> idleShards.clear(topology.computeShard(groupId)));
+        List<Replica> candidates = replicas.values().stream()
+                .filter(replica -> shards.get(replica.getShard()))
+                .toList();
+        candidates.stream().filter(Replica::isPinned).forEach(replica -> idleShards.clear(replica.getShard()));
+        if (idleShards.isEmpty()) {
+            return idleShards;
+        }
+        for (Replica replica : candidates) {
+            if (idleShards.get(replica.getShard())) {
+                replica.dirtySequence = 0;
+                replicas.remove(replica.getGroupId());
+            }
+        }
+        idleShards.stream().forEach(shard -> {
+            behindCounts[shard] = 0;
+            batches.saveDroppedShard(shard);
+        });
+        droppingShards.or(idleShards);
+        batches.runAfterWrite(() -> {
+            // Evictions that were under way have ended by now, so none can return a dropped replica to the queue.
+            evictionQueue.removeIf(replica -> idleShards.get(replica.getShard()));
+            droppingShards.andNot(idleShards);
+        });
+        return idleShards;
     }
 
     private void insertReplica(Replica replica) {
@@ -123,7 +171,7 @@ public final class ReplicaCache {
         GroupRecord built = record.setGroupId(replica.getGroupId()).build();
         boolean wasBehind = WorkKind.BEHIND.isIn(replica.getWorkKinds());
         replica.applyRecord(built, effector);
-        behindCount += Boolean.compare(WorkKind.BEHIND.isIn(replica.getWorkKinds()), wasBehind);
+        behindCounts[replica.getShard()] += Boolean.compare(WorkKind.BEHIND.isIn(replica.getWorkKinds()), wasBehind);
         batches.appendRecord(built);
         replica.lastSequence = batches.getOpenSequence();
         if (replica.dirtySequence == 0) {

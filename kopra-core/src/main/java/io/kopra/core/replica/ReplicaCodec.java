@@ -5,6 +5,7 @@ import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.transaction.StoredMessages;
@@ -26,7 +27,7 @@ public final class ReplicaCodec {
         GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader);
         replica.lastSequence = header.getSequence();
         replica.acceptedBallot = header.getAcceptedBallot();
-        replica.promisedBallot = header.hasPromisedBallot() ? header.getPromisedBallot() : replica.acceptedBallot;
+        replica.promisedBallot = getPromisedBallot(header);
         replica.lastPosition = header.getLastPosition();
         replica.commitPosition = header.getCommitPosition();
         replica.stablePosition = header.getStablePosition();
@@ -62,7 +63,8 @@ public final class ReplicaCodec {
     /** Appends the writes that bring the stored header, entries and work index up to date as of {@code sequence}. */
     static void storeReplica(Replica replica, long sequence, List<StoreWrite> writes) {
         ByteString groupKey = replica.createGroupKey();
-        writes.add(new StoreWrite.Put(Table.HEADERS, groupKey, encodeHeader(replica, sequence)));
+        writes.add(new StoreWrite.Put(
+                Table.HEADERS, groupKey, createHeader(replica, sequence).toByteString()));
         deleteEntries(groupKey, replica.storedStart, Math.min(replica.stablePosition, replica.storedEnd), writes);
         deleteEntries(groupKey, replica.lastPosition, replica.storedEnd, writes);
         long firstUnstored = Math.max(replica.stablePosition, replica.storedValidEnd) + 1;
@@ -92,7 +94,7 @@ public final class ReplicaCodec {
         }
     }
 
-    private static ByteString encodeHeader(Replica replica, long sequence) {
+    public static GroupHeader createHeader(Replica replica, long sequence) {
         GroupHeader.Builder header = GroupHeader.newBuilder()
                 .setSequence(sequence)
                 .setAcceptedBallot(replica.acceptedBallot)
@@ -108,7 +110,28 @@ public final class ReplicaCodec {
         if (replica.mark != null) {
             header.setMark(replica.mark);
         }
-        return header.build().toByteString();
+        return header.build();
+    }
+
+    public static Ballot getPromisedBallot(GroupHeader header) {
+        return header.hasPromisedBallot() ? header.getPromisedBallot() : header.getAcceptedBallot();
+    }
+
+    /** Appends the writes that delete every replica of {@code shard} in batch {@code sequence}. */
+    static void deleteShard(int shard, long sequence, List<StoreWrite> writes) {
+        ByteString start = StoreKeys.createShardKey(shard);
+        ByteString end = StoreKeys.createShardKey(shard + 1);
+        for (Table table : List.of(Table.HEADERS, Table.ROWS, Table.ENTRIES)) {
+            writes.add(new StoreWrite.DeleteRange(table, start, end));
+        }
+        for (WorkKind kind : WorkKind.values()) {
+            writes.add(new StoreWrite.DeleteRange(
+                    Table.METADATA, StoreKeys.createWorkKey(kind, start), StoreKeys.createWorkKey(kind, end)));
+        }
+        writes.add(new StoreWrite.Put(
+                Table.METADATA,
+                StoreKeys.createShardValueKey(StoreKeys.DROP_SEQUENCES, shard),
+                StoreKeys.encodeLong(sequence)));
     }
 
     private static void noteStored(Replica replica) {

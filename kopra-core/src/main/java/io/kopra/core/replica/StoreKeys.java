@@ -2,8 +2,12 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The layout of the store's keys. docs/storage.md lists it. */
 public final class StoreKeys {
@@ -12,6 +16,12 @@ public final class StoreKeys {
 
     public static final ByteString NODE_RECORD = ByteString.copyFromUtf8("n");
     public static final ByteString SHARD_MAP = ByteString.copyFromUtf8("m");
+
+    /** Before a shard's index: the join epoch of this node's last complete copy of the shard. */
+    public static final ByteString COPIED_JOIN_EPOCHS = ByteString.copyFromUtf8("j");
+
+    /** Before a shard's index: the WAL batch that last deleted the shard's replicas. */
+    static final ByteString DROP_SEQUENCES = ByteString.copyFromUtf8("d");
 
     private static final byte CHANGE_LIST_TAG = 'c';
     private static final byte WORK_INDEX_TAG = 'w';
@@ -41,8 +51,31 @@ public final class StoreKeys {
         return wrapKey(ByteBuffer.allocate(2).putShort((short) shard));
     }
 
+    /** Returns the shard of a key in HEADERS, ROWS or ENTRIES. */
+    public static int parseShard(ByteString key) {
+        return Short.toUnsignedInt(key.asReadOnlyByteBuffer().getShort());
+    }
+
+    public static ByteString createShardValueKey(ByteString prefix, int shard) {
+        return prefix.concat(createShardKey(shard));
+    }
+
+    /** Reads, by shard, the numbers that METADATA holds under {@code prefix}. Blocks. */
+    public static Map<Integer, Long> readShardValues(StoreSnapshot snapshot, ByteString prefix) {
+        Map<Integer, Long> values = new HashMap<>();
+        snapshot.scanRange(Table.METADATA, prefix, prefix.concat(GROUP_END), false, (key, value) -> {
+            values.put(parseShard(key.substring(prefix.size())), parseTrailingLong(value));
+            return true;
+        });
+        return values;
+    }
+
+    public static ByteString encodeLong(long value) {
+        return wrapKey(ByteBuffer.allocate(8).putLong(value));
+    }
+
     public static ByteString createEntryKey(ByteString groupKey, long position) {
-        return groupKey.concat(wrapKey(ByteBuffer.allocate(8).putLong(position)));
+        return groupKey.concat(encodeLong(position));
     }
 
     public static ByteString createChangeListKey(int memberId, long sequence) {

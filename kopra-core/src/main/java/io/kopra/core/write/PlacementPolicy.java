@@ -129,7 +129,7 @@ public final class PlacementPolicy {
         }
         long cutoffNanos = context.getNowNanos()
                 - context.runtime().settings().timing().promotionDelay().toNanos();
-        int recentSites = voters.selectSites(peer -> peer.getLastUnsuspectedNanos() > cutoffNanos);
+        int recentSites = voters.selectMemberSites(peer -> peer.getLastUnsuspectedNanos() > cutoffNanos);
         int rowSites = Placements.getRowSites(placement);
         int candidates = liveSites & context.topology().getStorageSites() & ~rowSites;
         if (SiteSets.countSites(rowSites & recentSites) < voters.getMajority() && candidates != 0) {

@@ -11,12 +11,15 @@ import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.InitializeResponse;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.Node;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -67,6 +70,26 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     @Override
     public void listGroups(ListGroupsRequest request, StreamObserver<ListGroupsResponse> responses) {
         runOnLoop(Priority.CLIENT, responses, onResult -> node.listGroups(request, onResult));
+    }
+
+    @Override
+    public void changeMembership(MembershipChange change, StreamObserver<ShardMap> responses) {
+        runOnLoop(Priority.CONTROL, responses, onResult -> {
+            Consumer<@Nullable RequestError> onFinished = error -> {
+                if (error == null) {
+                    onResult.accept(Objects.requireNonNull(node.getShardMap()));
+                } else {
+                    boolean isRefusal = error.getCode() == ErrorCode.INVALID_REQUEST;
+                    sendError(
+                            responses, isRefusal ? Status.FAILED_PRECONDITION : Status.UNAVAILABLE, error.getMessage());
+                }
+            };
+            try {
+                node.changeMembership(change, onFinished);
+            } catch (KopraException e) {
+                onFinished.accept(e.getError());
+            }
+        });
     }
 
     private <T> void runOnLoop(Priority priority, StreamObserver<T> responses, Consumer<Consumer<T>> operation) {

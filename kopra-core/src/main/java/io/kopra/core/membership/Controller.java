@@ -1,0 +1,116 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.proto.AdmissionRequest;
+import io.kopra.core.proto.MemberReport;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the shard map toward its intended state, on the first live voter of the system shard. Two nodes may both act
+ * as the controller for a while; that is safe, because each change is a transaction on the map that it was planned from.
+ */
+final class Controller {
+    private final NodeContext context;
+    private final MapStore store;
+    private final MemberMonitor monitor;
+
+    /** A change has failed, and may yet have committed a map that no node has adopted. */
+    private boolean needsRead;
+
+    private boolean needsPlan;
+    private boolean isUpdating;
+    private boolean isSettled;
+    private long inspectedVersion;
+
+    Controller(NodeContext context, MapStore store, Membership.Sender sender) {
+        this.context = context;
+        this.store = store;
+        monitor = new MemberMonitor(context, sender);
+    }
+
+    void runTick() {
+        if (!isController()) {
+            monitor.resetViews();
+            return;
+        }
+        ShardMap shardMap = context.topology().getShardMap();
+        if (inspectedVersion != shardMap.getVersion()) {
+            inspectedVersion = shardMap.getVersion();
+            isSettled = MapPlanner.isSettled(shardMap);
+        }
+        needsPlan |= monitor.tryProbeMembers(isSettled);
+        if (!isUpdating && (needsRead || (needsPlan && !planMap(shardMap).equals(shardMap)))) {
+            needsRead = false;
+            updateMap(this::planMap, false, _ -> {});
+        }
+        needsPlan &= isUpdating;
+    }
+
+    private boolean isController() {
+        Topology topology = context.topology();
+        ShardMap shardMap = topology.getShardMap();
+        if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
+            return shardMap.getRecoveryMemberId() == topology.getMemberId();
+        }
+        VoterSet voters = topology.findVotersIfVoting(ShardRecords.computeSystemShard(shardMap));
+        return voters != null
+                && context.detector().isHealthy()
+                && voters.hasLiveMajority()
+                && Integer.numberOfTrailingZeros(voters.getLiveSites()) == context.getSite();
+    }
+
+    private ShardMap planMap(ShardMap shardMap) {
+        return MapPlanner.planMap(shardMap, monitor.collectObservations());
+    }
+
+    /** Executes an operator's change. This node need not be the controller. */
+    void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
+        if (isUpdating) {
+            onFinished.accept(KopraException.createError(
+                    ErrorCode.UNAVAILABLE, "Another change to the shard map is in progress"));
+            return;
+        }
+        int memberId = context.topology().getMemberId();
+        updateMap(
+                shardMap -> OperatorChanges.applyChange(shardMap, change, memberId),
+                change.hasDeclareLost()
+                        && OperatorChanges.needsTakeover(context.topology().getShardMap(), change),
+                onFinished);
+    }
+
+    private void updateMap(
+            UnaryOperator<ShardMap> change, boolean isForced, Consumer<@Nullable RequestError> onFinished) {
+        isUpdating = true;
+        Consumer<@Nullable RequestError> finishUpdate = error -> {
+            isUpdating = false;
+            needsRead |= error != null;
+            onFinished.accept(error);
+        };
+        if (isForced) {
+            store.forceMap(change, finishUpdate);
+        } else {
+            store.updateMap(change, finishUpdate);
+        }
+    }
+
+    void handleReport(int memberId, MemberReport report) {
+        monitor.handleReport(memberId, report);
+        needsPlan = true;
+    }
+
+    void handleAdmissionRequest(AdmissionRequest request) {
+        if (context.topology().findMember(request.getReplacedMemberId()) != null) {
+            monitor.handleAdmissionRequest(request);
+            needsPlan = true;
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.proto.Join;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the successor of a shard map. Each shard that it changes gets the new version as its epoch. */
+final class MapEditor {
+    private final ShardMap original;
+    private final long version;
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final List<Shard> shards;
+    private int lastMemberId;
+    private int recoveryMemberId;
+
+    MapEditor(ShardMap original) {
+        this(original, original.getVersion() + 1);
+    }
+
+    MapEditor(ShardMap original, long version) {
+        this.original = original;
+        this.version = version;
+        original.getMembersList().forEach(member -> members.put(member.getMemberId(), member));
+        shards = new ArrayList<>(original.getShardsList());
+        lastMemberId = original.getLastMemberId();
+        recoveryMemberId = original.getRecoveryMemberId();
+    }
+
+    List<Member> listMembers() {
+        return List.copyOf(members.values());
+    }
+
+    Shard getShard(int index) {
+        return shards.get(index);
+    }
+
+    void updateMember(Member.Builder member) {
+        members.put(member.getMemberId(), member.build());
+    }
+
+    /** Adds {@code member} under a new id, and returns that id. */
+    int addMember(Member.Builder member) {
+        updateMember(member.setMemberId(++lastMemberId));
+        return lastMemberId;
+    }
+
+    void removeMember(int memberId) {
+        members.remove(memberId);
+    }
+
+    /** Replaces a member whose data is lost by {@code successor}, which joins each of its shards. */
+    void replaceLostMember(Member lost, Member.Builder successor) {
+        int site = lost.getSite();
+        int successorId = addMember(successor);
+        removeMember(lost.getMemberId());
+        for (int index = 0; index < shards.size(); index++) {
+            Shard shard = shards.get(index);
+            if (ShardRecords.isStoredBy(shard, site, lost.getMemberId())) {
+                int memberId = shard.getMemberIds(site);
+                int sourceId = ShardRecords.getSourceId(shard, site);
+                setMember(
+                        index,
+                        site,
+                        memberId == lost.getMemberId() ? successorId : memberId,
+                        createJoin(site, sourceId == lost.getMemberId() ? ShardRecords.NO_MEMBER : sourceId));
+            }
+        }
+    }
+
+    /** Lets {@code memberId} join the shard in place of the site's member. */
+    void startJoin(int index, int site, int memberId) {
+        setMember(index, site, memberId, createJoin(site, ShardRecords.getSourceId(shards.get(index), site)));
+    }
+
+    /** Makes the site's joining member a voter, and releases the former one. */
+    void finishJoin(int index, int site) {
+        setMember(index, site, shards.get(index).getMemberIds(site), null);
+    }
+
+    void startRecovery(int index) {
+        shards.set(
+                index,
+                shards.get(index).toBuilder()
+                        .setEpoch(version)
+                        .setIsRecovering(true)
+                        .build());
+    }
+
+    void setRecoveryMemberId(int memberId) {
+        recoveryMemberId = memberId;
+    }
+
+    private Join createJoin(int site, int formerMemberId) {
+        return Join.newBuilder()
+                .setSite(site)
+                .setEpoch(version)
+                .setFormerMemberId(formerMemberId)
+                .build();
+    }
+
+    private void setMember(int index, int site, int memberId, @Nullable Join join) {
+        Shard previous = shards.get(index);
+        Shard.Builder shard = previous.toBuilder()
+                .setEpoch(version)
+                .setMemberIds(site, memberId)
+                .setJoiningSites(SiteSets.remove(previous.getJoiningSites(), site))
+                .clearJoins();
+        previous.getJoinsList().stream()
+                .filter(other -> other.getSite() != site)
+                .forEach(shard::addJoins);
+        if (join != null) {
+            shard.addJoins(join).setJoiningSites(shard.getJoiningSites() | SiteSets.of(site));
+        }
+        shard.setIsRecovering(previous.getIsRecovering() && shard.getJoinsCount() > 0);
+        shards.set(index, shard.build());
+    }
+
+    /** Returns the edited map, or the original if nothing has changed. */
+    ShardMap buildMap() {
+        ShardMap.Builder edited = original.toBuilder()
+                .clearMembers()
+                .addAllMembers(members.values())
+                .clearShards()
+                .addAllShards(shards)
+                .setLastMemberId(lastMemberId)
+                .setRecoveryMemberId(recoveryMemberId);
+        return edited.build().equals(original)
+                ? original
+                : edited.setVersion(version).build();
+    }
+}

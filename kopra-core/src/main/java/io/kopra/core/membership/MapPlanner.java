@@ -1,0 +1,189 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.proto.Join;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.runtime.SiteSets;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Computes the controller's next shard map from the current one and what it has observed. It performs no I/O. */
+final class MapPlanner {
+    /** A shard tolerates one failure less while it moves, so planned moves take this share of a site at a time. */
+    private static final int MOVING_SHARD_DIVISOR = 16;
+
+    private final ShardMap shardMap;
+    private final Observations observations;
+    private final MapEditor editor;
+
+    private MapPlanner(ShardMap shardMap, Observations observations) {
+        this.shardMap = shardMap;
+        this.observations = observations;
+        editor = new MapEditor(shardMap);
+    }
+
+    /** Returns the next map, or {@code shardMap} itself if nothing can or needs to change now. */
+    static ShardMap planMap(ShardMap shardMap, Observations observations) {
+        MapPlanner planner = new MapPlanner(shardMap, observations);
+        planner.finishJoins();
+        planner.admitNodes();
+        for (int site = 0; site < shardMap.getSitesCount(); site++) {
+            planner.updateAbsences(site);
+            planner.moveShards(site, planner.assignRanges(site));
+        }
+        planner.removeDrainedMembers();
+        return planner.editor.buildMap();
+    }
+
+    /** Returns whether every shard has its intended voters, so that only a failure or an operator calls for a change. */
+    static boolean isSettled(ShardMap shardMap) {
+        for (Member member : shardMap.getMembersList()) {
+            if (member.getState() == MemberState.INVITED || member.getState() == MemberState.LEAVING) {
+                return false;
+            }
+            for (int offset = 0; offset < member.getShardCount(); offset++) {
+                Shard shard = shardMap.getShards(member.getFirstShard() + offset);
+                if (ShardRecords.getVoterId(shard, member.getSite()) != member.getMemberId()) {
+                    return false;
+                }
+            }
+        }
+        return planMap(shardMap, new Observations(Map.of(), Set.of(), Set.of(), Map.of()))
+                .equals(shardMap);
+    }
+
+    private void finishJoins() {
+        for (int index = 0; index < shardMap.getShardsCount(); index++) {
+            Shard shard = shardMap.getShards(index);
+            for (Join join : shard.getJoinsList()) {
+                if (observations.hasCopied(shard.getMemberIds(join.getSite()), index, join.getEpoch())) {
+                    editor.finishJoin(index, join.getSite());
+                }
+            }
+        }
+        Shard systemShard = editor.getShard(ShardRecords.computeSystemShard(shardMap));
+        if (ShardRecords.countVoters(systemShard, _ -> true) >= ShardRecords.getMajority(systemShard)) {
+            editor.setRecoveryMemberId(ShardRecords.NO_MEMBER);
+        }
+    }
+
+    /** Admits empty nodes, unless giving up the old member's disk, which may yet return, would lose a majority. */
+    private void admitNodes() {
+        for (Member member : editor.listMembers()) {
+            Long token = observations.admissionTokens().get(member.getMemberId());
+            if (token != null
+                    && ShardRecords.listShardsLosingMajority(editor.buildMap(), Set.of(member.getMemberId()))
+                            .isEmpty()) {
+                boolean isRetiring =
+                        member.getState() == MemberState.DRAINING || member.getState() == MemberState.LEAVING;
+                editor.replaceLostMember(
+                        member,
+                        member.toBuilder()
+                                .setAdmissionToken(token)
+                                .setState(isRetiring ? member.getState() : MemberState.ACTIVE));
+            }
+        }
+    }
+
+    private void updateAbsences(int site) {
+        List<Member> members = listMembers(site);
+        boolean hasSubstitute = members.stream()
+                .anyMatch(
+                        member -> member.getState() == MemberState.ACTIVE && observations.isLive(member.getMemberId()));
+        for (Member member : members) {
+            if (member.getState() == MemberState.ABSENT && observations.isLive(member.getMemberId())) {
+                editor.updateMember(member.toBuilder().setState(MemberState.ACTIVE));
+            } else if (isRangeOwner(member)
+                    && hasSubstitute
+                    && observations.deadIds().contains(member.getMemberId())) {
+                editor.updateMember(member.toBuilder().setState(MemberState.ABSENT));
+            }
+        }
+    }
+
+    /** An invited node gets a range only when it is admitted, unless it has inherited one. */
+    static boolean isRangeOwner(Member member) {
+        return member.getState() == MemberState.ACTIVE
+                || (member.getState() == MemberState.INVITED && member.getShardCount() > 0);
+    }
+
+    /** Returns the members of the site that have a range. */
+    private List<Member> assignRanges(int site) {
+        List<Member> members = listMembers(site);
+        List<Member> owners = RangePlanner.assignRanges(
+                members.stream().filter(MapPlanner::isRangeOwner).toList(), shardMap.getShardsCount());
+        members.forEach(member ->
+                editor.updateMember(member.toBuilder().clearFirstShard().clearShardCount()));
+        owners.forEach(owner -> editor.updateMember(owner.toBuilder()));
+        return owners;
+    }
+
+    private void moveShards(int site, List<Member> owners) {
+        long movingCount = IntStream.range(0, shardMap.getShardsCount())
+                .filter(index -> SiteSets.contains(editor.getShard(index).getJoiningSites(), site))
+                .count();
+        int maxMovingCount = Math.ceilDiv(shardMap.getShardsCount(), MOVING_SHARD_DIVISOR);
+        for (Member owner : owners) {
+            int ownerId = owner.getMemberId();
+            for (int index = owner.getFirstShard(); index < owner.getFirstShard() + owner.getShardCount(); index++) {
+                Shard shard = editor.getShard(index);
+                int memberId = shard.getMemberIds(site);
+                if (SiteSets.contains(shard.getJoiningSites(), site)) {
+                    redirectJoin(index, site, ownerId);
+                } else if (memberId != ownerId
+                        && observations.canJoin(ownerId)
+                        && hasLiveMajorityWithout(shard, memberId)
+                        && (observations.downIds().contains(memberId)
+                                || (movingCount < maxMovingCount && isIntact(shard)))) {
+                    editor.startJoin(index, site, ownerId);
+                    movingCount++;
+                }
+            }
+        }
+    }
+
+    /** Replaces a joining member that is down, or has a full disk or no range here, by the owner or the former voter. */
+    private void redirectJoin(int index, int site, int ownerId) {
+        Shard shard = editor.getShard(index);
+        int memberId = shard.getMemberIds(site);
+        int formerId = ShardRecords.getSourceId(shard, site);
+        boolean isStuck = observations.downIds().contains(memberId)
+                || (observations.isLive(memberId) && !observations.canJoin(memberId));
+        if (memberId != ownerId && observations.canJoin(ownerId) && (memberId != formerId || isStuck)) {
+            editor.startJoin(index, site, ownerId);
+        } else if (isStuck && observations.canJoin(formerId)) {
+            editor.startJoin(index, site, formerId);
+        }
+    }
+
+    private boolean isIntact(Shard shard) {
+        return ShardRecords.countVoters(shard, observations::isLive) == shard.getMemberIdsCount();
+    }
+
+    private boolean hasLiveMajorityWithout(Shard shard, int memberId) {
+        return ShardRecords.countVoters(shard, id -> id != memberId && observations.isLive(id))
+                >= ShardRecords.getMajority(shard);
+    }
+
+    private void removeDrainedMembers() {
+        for (Member member : editor.listMembers()) {
+            if (member.getState() == MemberState.LEAVING
+                    && member.getMemberId() != shardMap.getRecoveryMemberId()
+                    && IntStream.range(0, shardMap.getShardsCount())
+                            .noneMatch(index -> ShardRecords.isStoredBy(
+                                    editor.getShard(index), member.getSite(), member.getMemberId()))) {
+                editor.removeMember(member.getMemberId());
+            }
+        }
+    }
+
+    private List<Member> listMembers(int site) {
+        return editor.listMembers().stream()
+                .filter(member -> member.getSite() == site)
+                .toList();
+    }
+}

@@ -1,0 +1,143 @@
+package io.kopra.core.membership;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
+import io.kopra.api.Mutations;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Writes;
+import io.kopra.core.NodeContext;
+import io.kopra.core.environment.Environment;
+import io.kopra.core.proto.Call;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the shard map by a transaction on the system group, so that each version has one successor, and adopts a map
+ * only once it is committed. The group has no row until the first change.
+ */
+final class MapStore {
+    private static final ByteString MAP_KEY = ByteString.copyFromUtf8("map");
+    private static final int CALL_TIMEOUT_LEASES = 3;
+
+    private final NodeContext context;
+    private final Membership.Host host;
+    private final DirectSender sender;
+    private long minTransactionMillis;
+
+    MapStore(NodeContext context, Membership.Host host) {
+        this.context = context;
+        this.host = host;
+        sender = new DirectSender(context.runtime(), context.topology().getMemberId());
+    }
+
+    /**
+     * Adopts the latest map, then commits and adopts what {@code change} makes of it. Passes null to {@code onFinished},
+     * or the error, after which the change may still take effect unless {@code change} threw it.
+     */
+    void updateMap(UnaryOperator<ShardMap> change, Consumer<@Nullable RequestError> onFinished) {
+        if (getShardMap().getRecoveryMemberId() == context.topology().getMemberId()) {
+            forceMap(change, onFinished);
+            return;
+        }
+        ReadRequest.Builder read =
+                ReadRequest.newBuilder().addQueries(Query.newBuilder().setGet(MAP_KEY));
+        submitRequest(Request.newBuilder().setRead(read), onFinished, response -> {
+            publishMap(StoredMessages.parseMessage(
+                    ShardMap.parser(), response.getResults(0).getValue()));
+            ShardMap successor = tryChange(change, onFinished);
+            if (successor != null) {
+                submitRequest(createCommit(successor, response.getPosition()), onFinished, _ -> {
+                    publishMap(successor);
+                    onFinished.accept(null);
+                });
+            }
+        });
+    }
+
+    /** Changes the map on this node's own authority. It saves the result first, so a restart cannot reuse the version. */
+    void forceMap(UnaryOperator<ShardMap> change, Consumer<@Nullable RequestError> onFinished) {
+        ShardMap successor = tryChange(change, onFinished);
+        if (successor != null) {
+            context.batches().saveShardMap(successor);
+            context.batches().runAfterSync(() -> {
+                publishMap(successor);
+                onFinished.accept(null);
+            });
+        }
+    }
+
+    /** Returns the changed map, or calls {@code onFinished} and returns null if there is nothing to save. */
+    private @Nullable ShardMap tryChange(UnaryOperator<ShardMap> change, Consumer<@Nullable RequestError> onFinished) {
+        RequestError refusal = null;
+        try {
+            ShardMap successor = change.apply(getShardMap());
+            if (successor.getVersion() > getShardMap().getVersion()) {
+                return successor;
+            }
+        } catch (KopraException e) {
+            refusal = e.getError();
+        }
+        onFinished.accept(refusal);
+        return null;
+    }
+
+    private Request.Builder createCommit(ShardMap shardMap, long basePosition) {
+        Environment environment = context.runtime().environment();
+        TransactionId id = TransactionId.generateId(
+                Math.max(minTransactionMillis, environment.clock().getWallMillis()), environment.random());
+        return Request.newBuilder()
+                .setCommit(CommitRequest.newBuilder()
+                        .setTransactionId(id.bytes())
+                        .setBasePosition(basePosition)
+                        .setWrites(Writes.newBuilder()
+                                .addMutations(Mutations.createPut(MAP_KEY, shardMap.toByteString()))));
+    }
+
+    private void submitRequest(
+            Request.Builder request, Consumer<@Nullable RequestError> onError, Consumer<Response> onSuccess) {
+        request.setGroupId(ShardRecords.SYSTEM_GROUP_ID).setTimeoutMillis((int)
+                (CALL_TIMEOUT_LEASES * context.getIntervals().leaseNanos() / 1_000_000));
+        Call call = Call.newBuilder().setRequest(request).setIsPrivileged(true).build();
+        // A response arrives in the middle of protocol work, where the map must not change.
+        host.submitCall(
+                call,
+                response -> context.runtime().timers().scheduleAfter(0, () -> {
+                    if (response.hasError()) {
+                        minTransactionMillis = Math.max(
+                                minTransactionMillis, response.getError().getMinTransactionTimeMillis());
+                        onError.accept(response.getError());
+                    } else {
+                        onSuccess.accept(response);
+                    }
+                }));
+    }
+
+    /** Adopts {@code shardMap} if it is newer, and sends it to every node: the peer graph may be disconnected. */
+    private void publishMap(ShardMap shardMap) {
+        ShardMap previous = getShardMap();
+        if (shardMap.getVersion() > previous.getVersion()) {
+            host.adoptShardMap(shardMap);
+            Stream.concat(previous.getMembersList().stream(), shardMap.getMembersList().stream())
+                    .map(Member::getAddress)
+                    .distinct()
+                    .filter(address ->
+                            !address.equals(context.runtime().settings().address()))
+                    .forEach(address -> sender.sendShardMap(address, getShardMap()));
+        }
+    }
+
+    private ShardMap getShardMap() {
+        return context.topology().getShardMap();
+    }
+}

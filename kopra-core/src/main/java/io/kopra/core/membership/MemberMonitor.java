@@ -1,0 +1,115 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.proto.Member;
+import io.kopra.core.NodeContext;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.AdmissionRequest;
+import io.kopra.core.proto.MemberProbe;
+import io.kopra.core.proto.MemberReport;
+import io.kopra.core.proto.MembershipMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+
+/** The controller's view of all members. It probes them, since most are not its peers and send it no heartbeats. */
+final class MemberMonitor {
+    /** The most lease durations between two probes of a settled cluster. */
+    private static final int IDLE_PROBE_LEASES = 15;
+
+    private static final int LIVE_LEASES = 1;
+
+    /** Long enough for a process to restart. */
+    private static final int DOWN_LEASES = 5;
+
+    private static final class MemberView {
+        MemberReport report = MemberReport.getDefaultInstance();
+        long liveUntilNanos;
+
+        /** When the first unanswered probe was sent, or {@link Long#MAX_VALUE}. */
+        long silentSinceNanos = Long.MAX_VALUE;
+
+        long admissionToken;
+    }
+
+    private final NodeContext context;
+    private final Membership.Sender sender;
+    private final Map<Integer, MemberView> views = new HashMap<>();
+    private long lastProbeNanos;
+
+    MemberMonitor(NodeContext context, Membership.Sender sender) {
+        this.context = context;
+        this.sender = sender;
+    }
+
+    /** Forgets all observations. Silence counts only while this node is the controller, and thus has a majority. */
+    void resetViews() {
+        views.clear();
+    }
+
+    /** Probes every member if that is due, and returns whether it did. */
+    boolean tryProbeMembers(boolean isSettled) {
+        long nowNanos = context.getNowNanos();
+        long retryNanos = context.getIntervals().getRetryNanos();
+        long idleNanos = Math.min(IDLE_PROBE_LEASES * context.getIntervals().leaseNanos(), getReplacementNanos() / 4);
+        boolean hasApplicant = views.values().stream().anyMatch(view -> view.admissionToken != 0);
+        if (!views.isEmpty() && nowNanos - lastProbeNanos < (isSettled && !hasApplicant ? idleNanos : retryNanos)) {
+            return false;
+        }
+        lastProbeNanos = nowNanos;
+        views.keySet().removeIf(memberId -> context.topology().findMember(memberId) == null);
+        for (Member member : context.topology().getShardMap().getMembersList()) {
+            MemberView view = getView(member.getMemberId());
+            view.silentSinceNanos = Math.min(view.silentSinceNanos, nowNanos);
+            sender.sendMessage(
+                    member.getMemberId(),
+                    Lane.CONTROL,
+                    MembershipMessage.newBuilder().setMemberProbe(MemberProbe.getDefaultInstance()));
+        }
+        return true;
+    }
+
+    void handleReport(int memberId, MemberReport report) {
+        MemberView view = getView(memberId);
+        view.report = report;
+        view.liveUntilNanos =
+                context.getNowNanos() + LIVE_LEASES * context.getIntervals().leaseNanos();
+        view.silentSinceNanos = Long.MAX_VALUE;
+        view.admissionToken = 0;
+    }
+
+    void handleAdmissionRequest(AdmissionRequest request) {
+        MemberView view = getView(request.getReplacedMemberId());
+        view.admissionToken = request.getToken();
+        view.liveUntilNanos = 0;
+    }
+
+    Observations collectObservations() {
+        long nowNanos = context.getNowNanos();
+        long downNanos = DOWN_LEASES * context.getIntervals().leaseNanos();
+        Observations observations =
+                new Observations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
+        views.forEach((memberId, view) -> {
+            // The latest probe is still under way, so only the time up to it counts as silence.
+            long silentNanos = lastProbeNanos - view.silentSinceNanos;
+            if (view.admissionToken != 0) {
+                observations.admissionTokens().put(memberId, view.admissionToken);
+            } else if (nowNanos < view.liveUntilNanos) {
+                observations.liveReports().put(memberId, view.report);
+            } else if (view.silentSinceNanos < lastProbeNanos && silentNanos >= downNanos) {
+                observations.downIds().add(memberId);
+                if (silentNanos >= getReplacementNanos()) {
+                    observations.deadIds().add(memberId);
+                }
+            }
+        });
+        return observations;
+    }
+
+    private long getReplacementNanos() {
+        return context.runtime().settings().timing().replacementDelay().toNanos();
+    }
+
+    private MemberView getView(int memberId) {
+        return views.computeIfAbsent(memberId, _ -> new MemberView());
+    }
+}

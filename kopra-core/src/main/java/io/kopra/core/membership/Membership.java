@@ -1,0 +1,119 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.copy.CopySource;
+import io.kopra.core.membership.copy.ShardCleaner;
+import io.kopra.core.membership.copy.ShardCopier;
+import io.kopra.core.proto.AdmissionRequest;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.MapNotice;
+import io.kopra.core.proto.MemberReport;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.replica.RecoveredState;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The membership roles of a running node, and the dispatch of messages, maps and ticks to them. */
+public final class Membership {
+    /** What these roles need from the running node. */
+    public interface Host {
+        void submitCall(Call call, Consumer<Response> onResponse);
+
+        /** Switches to a newer map. Never called in the middle of other protocol work. */
+        void adoptShardMap(ShardMap shardMap);
+    }
+
+    /** Sends a message to any member, this node included. */
+    public interface Sender {
+        void sendMessage(int memberId, Lane lane, MembershipMessage.Builder message);
+    }
+
+    private final NodeContext context;
+    private final Controller controller;
+    private final ShardCopier copier;
+    private final CopySource source;
+    private final ShardCleaner cleaner;
+
+    /** {@code maxLeaseNanos} is the longest lease that this member has ever granted. */
+    public Membership(
+            NodeContext context, Host host, ChangeLog changeLog, RecoveredState recovered, long maxLeaseNanos) {
+        this.context = context;
+        controller = new Controller(context, new MapStore(context, host), this::sendMessage);
+        copier = new ShardCopier(context, this::sendMessage, changeLog);
+        source = new CopySource(context, this::sendMessage, maxLeaseNanos);
+        cleaner = new ShardCleaner(context, recovered);
+    }
+
+    public void runTick() {
+        controller.runTick();
+        copier.advanceCopies();
+        source.expireStreams();
+        cleaner.dropReleasedShards();
+    }
+
+    /** Called after the node has switched to a new map. {@code previousPeers} may wait for its leases to end. */
+    public void handleNewMap(List<Peer> previousPeers) {
+        copier.reviewJoins();
+        cleaner.reviewShards();
+        for (Peer peer : previousPeers) {
+            sendMessage(
+                    peer.getMemberId(),
+                    Lane.CONTROL,
+                    MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()));
+        }
+    }
+
+    public void handleMessage(Member sender, MembershipMessage message) {
+        switch (message.getKindCase()) {
+            case MEMBER_PROBE -> answerProbe(sender.getMemberId());
+            case MEMBER_REPORT -> controller.handleReport(sender.getMemberId(), message.getMemberReport());
+            case COPY_REQUEST -> source.handleRequest(sender, message.getCopyRequest());
+            case COPY_REPLY -> copier.handleReply(sender, message.getCopyReply());
+            case MAP_NOTICE, KIND_NOT_SET -> {}
+        }
+    }
+
+    public void handleAdmissionRequest(AdmissionRequest request) {
+        controller.handleAdmissionRequest(request);
+    }
+
+    /** Commits {@code change}, and passes null or the reason why it was not committed to {@code onFinished}. */
+    public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
+        controller.changeMembership(change, onFinished);
+    }
+
+    private void answerProbe(int controllerId) {
+        if (!context.batches().isStalled()) {
+            MemberReport.Builder report = MemberReport.newBuilder()
+                    .setIsDiskFull(context.isDiskFull())
+                    .putAllCopiedJoinEpochs(copier.getCopiedJoinEpochs());
+            sendMessage(
+                    controllerId, Lane.CONTROL, MembershipMessage.newBuilder().setMemberReport(report));
+        }
+    }
+
+    private void sendMessage(int memberId, Lane lane, MembershipMessage.Builder builder) {
+        MembershipMessage message = builder.build();
+        if (memberId == context.topology().getMemberId()) {
+            Member self = Objects.requireNonNull(context.topology().findMember(memberId));
+            context.runtime().timers().scheduleAfter(0, () -> handleMessage(self, message));
+        } else {
+            context.messenger()
+                    .sendToMember(
+                            memberId,
+                            lane,
+                            NodeMessage.newBuilder().setMembership(message).build());
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.kopra.core.membership;
+
+import io.kopra.core.proto.MemberReport;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the controller knows of the members, by member id. One that has only just been probed is neither live nor down.
+ *
+ * @param liveReports the last report of each member that answers probes
+ * @param downIds the members that have stopped answering
+ * @param deadIds those that have been down for the replacement delay
+ * @param admissionTokens the token of the empty node that asks to replace a member
+ */
+record Observations(
+        Map<Integer, MemberReport> liveReports,
+        Set<Integer> downIds,
+        Set<Integer> deadIds,
+        Map<Integer, Long> admissionTokens) {
+    boolean isLive(int memberId) {
+        return liveReports.containsKey(memberId);
+    }
+
+    boolean canJoin(int memberId) {
+        MemberReport report = liveReports.get(memberId);
+        return report != null && !report.getIsDiskFull();
+    }
+
+    boolean hasCopied(int memberId, int shard, long joinEpoch) {
+        MemberReport report = liveReports.get(memberId);
+        return report != null && report.getCopiedJoinEpochsOrDefault(shard, 0) == joinEpoch;
+    }
+}

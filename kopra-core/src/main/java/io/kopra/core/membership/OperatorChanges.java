@@ -1,0 +1,206 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Records an operator's intent in the shard map, or refuses it. The controller then moves the shards. */
+final class OperatorChanges {
+    /** A map that no majority has committed must outrank every map that the lost majority may have committed unseen. */
+    private static final long FORCED_VERSION_STEP = 1 << 20;
+
+    private final ShardMap shardMap;
+    private final Set<Integer> downIds;
+    private final MapEditor editor;
+
+    private OperatorChanges(ShardMap shardMap, MembershipChange change, long version) {
+        this.shardMap = shardMap;
+        downIds = Set.copyOf(change.getDownMemberIdsList());
+        editor = new MapEditor(shardMap, version);
+    }
+
+    /**
+     * Returns the map after {@code change}, which is {@code shardMap} itself if that already reflects it.
+     *
+     * @param executorId the member that makes the change
+     * @throws KopraException with {@code INVALID_REQUEST} and the reason, if the change is refused
+     */
+    static ShardMap applyChange(ShardMap shardMap, MembershipChange change, int executorId) {
+        boolean isForced = shardMap.getRecoveryMemberId() != executorId && needsTakeover(shardMap, change);
+        OperatorChanges changes =
+                new OperatorChanges(shardMap, change, shardMap.getVersion() + (isForced ? FORCED_VERSION_STEP : 1));
+        switch (change.getKindCase()) {
+            case ADD -> changes.addNode(change.getAdd());
+            case DRAIN -> changes.retireNode(change.getDrain(), MemberState.DRAINING);
+            case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
+            case REPLACE -> changes.replaceNode(change.getReplace());
+            case DECLARE_LOST -> changes.declareLost(getLostIds(change), executorId);
+            case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
+        }
+        if (isForced) {
+            changes.editor.setRecoveryMemberId(executorId);
+        }
+        return changes.editor.buildMap();
+    }
+
+    /** Returns whether {@code change} declares lost the members that would have to commit it. */
+    static boolean needsTakeover(ShardMap shardMap, MembershipChange change) {
+        Set<Integer> lostIds = getLostIds(change);
+        if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
+            return lostIds.contains(shardMap.getRecoveryMemberId());
+        }
+        Shard systemShard = ShardRecords.getSystemShard(shardMap);
+        return ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id))
+                < ShardRecords.getMajority(systemShard);
+    }
+
+    private static Set<Integer> getLostIds(MembershipChange change) {
+        return Set.copyOf(change.getDeclareLost().getMemberIdsList());
+    }
+
+    private void addNode(Member node) {
+        if (node.getSite() < 0 || node.getSite() >= shardMap.getSitesCount()) {
+            throw createRefusal(
+                    "Site index %d is not below the site count, %d", node.getSite(), shardMap.getSitesCount());
+        }
+        if (shardMap.getSitesCount() == 1) {
+            throw createRefusal(
+                    "A cluster with one site cannot move shards, because a moving shard would have no voter");
+        }
+        Member existing = findSameNode(node);
+        if (existing == null) {
+            editor.addMember(createInvitation(node));
+        } else if (existing.getState() == MemberState.DRAINING || existing.getState() == MemberState.LEAVING) {
+            editor.updateMember(existing.toBuilder().setState(MemberState.ACTIVE));
+        }
+    }
+
+    private void retireNode(String nodeName, MemberState state) {
+        Member member = getMember(nodeName);
+        if (member.getState() == state || member.getState() == MemberState.LEAVING) {
+            return;
+        }
+        Member heir = ShardRecords.findMember(
+                shardMap,
+                other -> other.getSite() == member.getSite()
+                        && !other.equals(member)
+                        && other.getState() == MemberState.ACTIVE);
+        if (heir == null && MapPlanner.isRangeOwner(member)) {
+            throw createRefusal(
+                    "Site %s has no other active node to take the shards of %s; add a node first, or replace this one",
+                    shardMap.getSites(member.getSite()).getName(), nodeName);
+        }
+        requireMajorityWithout(member);
+        editor.updateMember(member.toBuilder().setState(state));
+    }
+
+    private void replaceNode(Replacement replacement) {
+        Member member = getMember(replacement.getNodeName());
+        Member node = Member.newBuilder()
+                .setNodeName(replacement.getNewNodeName())
+                .setSite(member.getSite())
+                .setAddress(replacement.getNewAddress())
+                .build();
+        if (findSameNode(node) != null) {
+            if (member.getState() == MemberState.LEAVING) {
+                return;
+            }
+            throw createRefusal(
+                    "Node %s is already a member. A node that starts with an empty data directory rejoins by itself",
+                    node.getNodeName());
+        }
+        requireMajorityWithout(member);
+        editor.addMember(
+                createInvitation(node).setFirstShard(member.getFirstShard()).setShardCount(member.getShardCount()));
+        editor.updateMember(member.toBuilder()
+                .setState(MemberState.LEAVING)
+                .clearFirstShard()
+                .clearShardCount());
+    }
+
+    private void declareLost(Set<Integer> lostIds, int executorId) {
+        if (lostIds.contains(executorId)) {
+            throw createRefusal("Member %d is running, so it is not lost", executorId);
+        }
+        ShardRecords.listShardsLosingMajority(shardMap, lostIds).forEach(editor::startRecovery);
+        for (Member member : shardMap.getMembersList()) {
+            if (lostIds.contains(member.getMemberId())) {
+                boolean isOwner = MapPlanner.isRangeOwner(member);
+                editor.replaceLostMember(
+                        member,
+                        member.toBuilder()
+                                .clearAdmissionToken()
+                                .setState(isOwner ? MemberState.INVITED : member.getState()));
+            }
+        }
+    }
+
+    /** While a shard moves, its other voters must form a majority. */
+    private void requireMajorityWithout(Member member) {
+        for (int index = 0; index < shardMap.getShardsCount(); index++) {
+            Shard shard = shardMap.getShards(index);
+            int remainingCount =
+                    ShardRecords.countVoters(shard, id -> id != member.getMemberId() && !downIds.contains(id));
+            if (ShardRecords.getVoterId(shard, member.getSite()) == member.getMemberId()
+                    && remainingCount < ShardRecords.getMajority(shard)) {
+                throw createRefusal(
+                        "Without %s, shard %d would have %d running voters of %d, and it needs %d",
+                        member.getNodeName(),
+                        index,
+                        remainingCount,
+                        shard.getMemberIdsCount(),
+                        ShardRecords.getMajority(shard));
+            }
+        }
+    }
+
+    /** Returns the member with the name, site and address of {@code node}, or null if its name and address are free. */
+    private @Nullable Member findSameNode(Member node) {
+        if (node.getNodeName().isEmpty() || node.getAddress().isEmpty()) {
+            throw createRefusal("A new node needs a name and an address");
+        }
+        Member existing = ShardRecords.findMember(
+                shardMap,
+                member -> member.getNodeName().equals(node.getNodeName())
+                        || member.getAddress().equals(node.getAddress()));
+        if (existing != null
+                && !createInvitation(existing)
+                        .build()
+                        .equals(createInvitation(node).build())) {
+            throw createRefusal(
+                    "The name or address is taken by node %s at %s in site %s",
+                    existing.getNodeName(),
+                    existing.getAddress(),
+                    shardMap.getSites(existing.getSite()).getName());
+        }
+        return existing;
+    }
+
+    private static Member.Builder createInvitation(Member node) {
+        return Member.newBuilder()
+                .setNodeName(node.getNodeName())
+                .setSite(node.getSite())
+                .setAddress(node.getAddress())
+                .setState(MemberState.INVITED);
+    }
+
+    private Member getMember(String nodeName) {
+        Member member = ShardRecords.findMemberByName(shardMap, nodeName);
+        if (member == null) {
+            throw createRefusal("The cluster has no node named %s", nodeName);
+        }
+        return member;
+    }
+
+    @com.google.errorprone.annotations.FormatMethod
+    private static KopraException createRefusal(String format, Object... arguments) {
+        return new KopraException(ErrorCode.INVALID_REQUEST, String.format(format, arguments));
+    }
+}

@@ -1,0 +1,111 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.Shards;
+import io.kopra.api.proto.Join;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.runtime.SiteSets;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Questions about the members and shard records of a map. */
+public final class ShardRecords {
+    /** The id of no member. */
+    public static final int NO_MEMBER = 0;
+
+    /** The group whose one row is the committed shard map. */
+    static final String SYSTEM_GROUP_ID = Shards.SYSTEM_GROUP_PREFIX + "shard-map";
+
+    private ShardRecords() {}
+
+    /** Returns the record of the shard that stores the map itself. */
+    public static Shard getSystemShard(ShardMap shardMap) {
+        return shardMap.getShards(computeSystemShard(shardMap));
+    }
+
+    static int computeSystemShard(ShardMap shardMap) {
+        return Shards.computeShard(SYSTEM_GROUP_ID, shardMap.getShardsCount());
+    }
+
+    public static @Nullable Member findMember(ShardMap shardMap, Predicate<Member> filter) {
+        return shardMap.getMembersList().stream().filter(filter).findFirst().orElse(null);
+    }
+
+    public static @Nullable Member findMemberById(ShardMap shardMap, int memberId) {
+        return findMember(shardMap, member -> member.getMemberId() == memberId);
+    }
+
+    public static @Nullable Member findMemberByName(ShardMap shardMap, String nodeName) {
+        return findMember(shardMap, member -> member.getNodeName().equals(nodeName));
+    }
+
+    public static int getMajority(Shard shard) {
+        return shard.getMemberIdsCount() / 2 + 1;
+    }
+
+    public static @Nullable Join findJoin(Shard shard, int site) {
+        for (int index = 0; index < shard.getJoinsCount(); index++) {
+            if (shard.getJoins(index).getSite() == site) {
+                return shard.getJoins(index);
+            }
+        }
+        return null;
+    }
+
+    /** Returns the epoch at which the member started to join, or 0 if it is not joining the shard. */
+    public static long getJoinEpoch(Shard shard, int site, int memberId) {
+        Join join = findJoin(shard, site);
+        return join != null && shard.getMemberIds(site) == memberId ? join.getEpoch() : 0;
+    }
+
+    /** Returns the member that votes for {@code site}, or {@link #NO_MEMBER} while the site is joining. */
+    public static int getVoterId(Shard shard, int site) {
+        return SiteSets.contains(shard.getJoiningSites(), site) ? NO_MEMBER : shard.getMemberIds(site);
+    }
+
+    /** Returns the member that holds every vote of {@code site}: its voter, its former voter, or {@link #NO_MEMBER}. */
+    public static int getSourceId(Shard shard, int site) {
+        Join join = findJoin(shard, site);
+        return join == null ? shard.getMemberIds(site) : join.getFormerMemberId();
+    }
+
+    /** Returns whether the member must keep the shard's data. */
+    public static boolean isStoredBy(Shard shard, int site, int memberId) {
+        return shard.getMemberIds(site) == memberId || getSourceId(shard, site) == memberId;
+    }
+
+    public static int countVoters(Shard shard, IntPredicate memberFilter) {
+        return countMembers(shard, site -> getVoterId(shard, site), memberFilter);
+    }
+
+    public static int countSources(Shard shard, IntPredicate memberFilter) {
+        return countMembers(shard, site -> getSourceId(shard, site), memberFilter);
+    }
+
+    private static int countMembers(Shard shard, IntFunction<Integer> memberIdBySite, IntPredicate memberFilter) {
+        int count = 0;
+        for (int site = 0; site < shard.getMemberIdsCount(); site++) {
+            int memberId = memberIdBySite.apply(site);
+            count += memberId != NO_MEMBER && memberFilter.test(memberId) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns the shards that store data on {@code lostMemberIds}, and have no majority of sources without them. */
+    public static List<Integer> listShardsLosingMajority(ShardMap shardMap, Set<Integer> lostMemberIds) {
+        return IntStream.range(0, shardMap.getShardsCount())
+                .filter(index -> {
+                    Shard shard = shardMap.getShards(index);
+                    return countSources(shard, lostMemberIds::contains) > 0
+                            && countSources(shard, id -> !lostMemberIds.contains(id)) < getMajority(shard);
+                })
+                .boxed()
+                .toList();
+    }
+}

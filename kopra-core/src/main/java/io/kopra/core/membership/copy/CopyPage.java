@@ -1,0 +1,273 @@
+package io.kopra.core.membership.copy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Member;
+import io.kopra.core.NodeContext;
+import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.HeaderPage;
+import io.kopra.core.proto.ListedHeader;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.PulledGroup;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaCodec;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The groups in one key range of a shard: compares this node's replicas with the sources' headers. */
+final class CopyPage {
+    /** One source's page. Only a voter's headers show what its site holds; a former voter's do not. */
+    record Listing(Member source, boolean isVoter, HeaderPage page) {}
+
+    /** The groups to pull from one source. */
+    record Pull(Member source, List<PulledGroup> groups) {}
+
+    private static final class Group {
+        /** In the order of the listings. A source that lacks the group has the default header. */
+        final GroupHeader[] headers;
+
+        @Nullable
+        Replica replica;
+
+        Group(int listingCount) {
+            headers = new GroupHeader[listingCount];
+            Arrays.fill(headers, GroupHeader.getDefaultInstance());
+        }
+
+        Replica getReplica() {
+            return Objects.requireNonNull(replica);
+        }
+
+        long getStablePosition() {
+            long position = getReplica().getStablePosition();
+            for (GroupHeader header : headers) {
+                position = Math.max(position, header.getStablePosition());
+            }
+            return position;
+        }
+
+        /** Returns the index of the first header that matches {@code filter}, or {@link #NO_SOURCE}. */
+        int findSource(Predicate<GroupHeader> filter) {
+            for (int index = 0; index < headers.length; index++) {
+                if (filter.test(headers[index])) {
+                    return index;
+                }
+            }
+            return NO_SOURCE;
+        }
+    }
+
+    private static final int NO_SOURCE = -1;
+
+    private final NodeContext context;
+    private final List<Listing> listings;
+    private final boolean isLastResort;
+    private final Map<String, Group> groups = new LinkedHashMap<>();
+    private final ByteString nextKey;
+    private int loadingCount;
+    private boolean isReleased;
+
+    /**
+     * @param listings nearest source first
+     * @param isLastResort a majority is lost and these are all the sources, so rows that none has will never appear
+     */
+    CopyPage(NodeContext context, int shard, List<Listing> listings, boolean isLastResort) {
+        this.context = context;
+        this.listings = listings;
+        this.isLastResort = isLastResort;
+        Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
+        nextKey = listings.stream()
+                .map(listing -> listing.page().getNextKey())
+                .filter(key -> !key.isEmpty())
+                .min(keyOrder)
+                .orElse(ByteString.EMPTY);
+        for (int index = 0; index < listings.size(); index++) {
+            for (ListedHeader listed : listings.get(index).page().getHeadersList()) {
+                String groupId = listed.getGroupId();
+                if (nextKey.isEmpty() || keyOrder.compare(StoreKeys.createGroupKey(shard, groupId), nextKey) < 0) {
+                    groups.computeIfAbsent(groupId, _ -> new Group(listings.size())).headers[index] =
+                            listed.getHeader();
+                }
+            }
+        }
+    }
+
+    static boolean isLogHigher(GroupHeader header, Mark logEnd) {
+        Mark listedEnd = Ballots.createMark(header.getAcceptedBallot(), header.getLastPosition());
+        return !Ballots.selectHigherMark(logEnd, listedEnd).equals(logEnd);
+    }
+
+    /** Returns the first key after this page, or an empty key if it is the shard's last. */
+    ByteString getNextKey() {
+        return nextKey;
+    }
+
+    /** Loads and pins the replicas, and runs {@code onLoaded} unless the page has been released by then. */
+    void loadReplicas(Runnable onLoaded) {
+        loadingCount = groups.size() + 1;
+        Runnable finishLoad = () -> {
+            if (--loadingCount == 0 && !isReleased) {
+                onLoaded.run();
+            }
+        };
+        groups.forEach((groupId, group) -> context.replicas().withReplica(groupId, replica -> {
+            if (!isReleased) {
+                replica.pin();
+                group.replica = replica;
+            }
+            finishLoad.run();
+        }));
+        finishLoad.run();
+    }
+
+    void releaseReplicas() {
+        isReleased = true;
+        for (Group group : groups.values()) {
+            if (group.replica != null) {
+                group.replica.unpin();
+            }
+        }
+    }
+
+    void applyRecord(GroupRecord record) {
+        Group group = Objects.requireNonNull(groups.get(record.getGroupId()));
+        context.replicas().logRecord(group.getReplica(), record.toBuilder());
+    }
+
+    /** Returns the next groups to pull, all from one source, or null if no source has anything that is missing here. */
+    @Nullable
+    Pull choosePull() {
+        int chosenIndex = NO_SOURCE;
+        List<PulledGroup> pulled = new ArrayList<>();
+        for (Group group : groups.values()) {
+            int index = chooseSource(group);
+            if (index != NO_SOURCE && (index == chosenIndex || pulled.isEmpty())) {
+                chosenIndex = index;
+                Replica replica = group.getReplica();
+                pulled.add(PulledGroup.newBuilder()
+                        .setGroupId(replica.getGroupId())
+                        .setCommitPosition(replica.getCommitPosition())
+                        .setLogEnd(replica.getLogEnd())
+                        .setHasRows(replica.hasRows())
+                        .setRequestsRows(mustHoldRows(group))
+                        .setAcceptsOldRows(isLastResort && findHigherLog(group) == NO_SOURCE)
+                        .build());
+            }
+        }
+        return pulled.isEmpty() ? null : new Pull(listings.get(chosenIndex).source(), pulled);
+    }
+
+    /** Rows come first: entries that follow them can be applied, while a skip would discard them. */
+    private int chooseSource(Group group) {
+        if (!lacksRows(group)) {
+            return findHigherLog(group);
+        }
+        long minPosition =
+                Math.max(group.getStablePosition(), group.getReplica().getCommitPosition());
+        int index = group.findSource(header -> !header.getLacksRows() && header.getCommitPosition() >= minPosition);
+        if (index != NO_SOURCE || !isLastResort) {
+            return index;
+        }
+        index = findHigherLog(group);
+        return index != NO_SOURCE
+                ? index
+                : group.findSource(header -> !header.getLacksRows() && header.getCommitPosition() > 0);
+    }
+
+    private static int findHigherLog(Group group) {
+        Replica replica = group.getReplica();
+        Mark logEnd = replica.getLogEnd();
+        return group.findSource(
+                header -> header.getCommitPosition() > replica.getCommitPosition() || isLogHigher(header, logEnd));
+    }
+
+    private boolean lacksRows(Group group) {
+        Replica replica = group.getReplica();
+        return (!replica.hasRows() || replica.getCommitPosition() < group.getStablePosition()) && mustHoldRows(group);
+    }
+
+    /** The stable position may rest on the former member's rows if this site is full, or may only just have been demoted. */
+    private boolean mustHoldRows(Group group) {
+        long commitPosition = group.getReplica().getCommitPosition();
+        Placement placement = group.getReplica().getState().getPlacement();
+        for (GroupHeader header : group.headers) {
+            if (header.getCommitPosition() > commitPosition) {
+                commitPosition = header.getCommitPosition();
+                placement = header.getState().getPlacement();
+            }
+        }
+        boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
+                && SiteSets.contains(context.topology().getStorageSites(), context.getSite());
+        return mayBeDemoted || Placements.isRowSite(placement, context.getSite());
+    }
+
+    /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
+    boolean hasAllRows() {
+        return isLastResort || groups.values().stream().noneMatch(this::lacksRows);
+    }
+
+    /** Raises the promises, and lists each group to the peers that are not known to hold its log. */
+    void finishGroups(ChangeLog changeLog) {
+        for (Group group : groups.values()) {
+            Replica replica = group.getReplica();
+            completeReplica(group, replica);
+            int heldSites = SiteSets.of(context.getSite());
+            for (int index = 0; index < listings.size(); index++) {
+                if (listings.get(index).isVoter() && holdsLog(group.headers[index], replica)) {
+                    heldSites |= SiteSets.of(listings.get(index).source().getSite());
+                }
+            }
+            if (replica.getLastPosition() > 0
+                    && SiteSets.countSites(heldSites) < context.topology().getSiteCount()) {
+                changeLog.addCopiedGroup(replica, heldSites);
+            }
+        }
+        context.runtime().events().countEvents(EventCounts.Event.COPIED_GROUPS, groups.size());
+    }
+
+    private void completeReplica(Group group, Replica replica) {
+        ReplicaCache replicas = context.replicas();
+        for (GroupHeader header : group.headers) {
+            replicas.logPromiseIfHigher(replica, ReplicaCodec.getPromisedBallot(header));
+        }
+        // This process led the group before it lost the shard, and may have proposed entries that no source holds.
+        if (context.isOwnBallot(replica.getAcceptedBallot())) {
+            replicas.logPromiseIfHigher(
+                    replica, context.createBallot(replica.getAcceptedBallot().getRound() + 1));
+        }
+        if (group.getStablePosition() > replica.getStablePosition()) {
+            replicas.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
+        }
+        if (lacksRows(group)) {
+            context.countEvent(EventCounts.Event.EMPTIED_GROUPS);
+            GroupState.Builder state =
+                    replica.getState().toBuilder().clearOutboxMessageCount().clearDeadLetterCount();
+            replicas.logRecord(
+                    replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));
+        } else if (replica.hasRows() && replica.getCommitPosition() > 0 && !mustHoldRows(group)) {
+            replicas.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+        }
+    }
+
+    private static boolean holdsLog(GroupHeader header, Replica replica) {
+        int order = Ballots.compareBallots(header.getAcceptedBallot(), replica.getAcceptedBallot());
+        return header.getCommitPosition() >= replica.getLastPosition()
+                || (order == 0 && header.getLastPosition() >= replica.getLastPosition());
+    }
+}

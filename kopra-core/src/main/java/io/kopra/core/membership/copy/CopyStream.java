@@ -1,0 +1,155 @@
+package io.kopra.core.membership.copy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.catchup.SnapshotSender;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.proto.AcceptedEntries;
+import io.kopra.core.proto.CopiedRecords;
+import io.kopra.core.proto.CopyChunk;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.PulledGroup;
+import io.kopra.core.proto.Skip;
+import io.kopra.core.proto.SnapshotChunk;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.ReplicaCodec;
+import io.kopra.core.replica.ReplicaImage;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that raise a joining member's replicas to this node's, in chunks. All come from one moment, so a large
+ * group is copied once however busy it is. One worker at a time reads a stream.
+ */
+final class CopyStream implements AutoCloseable {
+    private final StoreSnapshot snapshot;
+    private final List<PulledGroup> groups;
+    private final Function<String, ReplicaImage> imageLoader;
+    private int groupIndex;
+    private @Nullable GroupCursor cursor;
+
+    /** {@code imageLoader} returns a group's image as of {@code snapshot}, and may block. */
+    CopyStream(StoreSnapshot snapshot, List<PulledGroup> groups, Function<String, ReplicaImage> imageLoader) {
+        this.snapshot = snapshot;
+        this.groups = groups;
+        this.imageLoader = imageLoader;
+    }
+
+    /** Returns the next records, through the one that reaches {@code maxBytes}. */
+    CopyChunk.Builder readChunk(int maxBytes) {
+        CopiedRecords.Builder records = CopiedRecords.newBuilder();
+        for (int byteCount = 0; byteCount < maxBytes && groupIndex < groups.size(); ) {
+            PulledGroup group = groups.get(groupIndex);
+            if (cursor == null) {
+                cursor = new GroupCursor(group, imageLoader.apply(group.getGroupId()));
+            }
+            GroupRecord record = cursor.readRecord(maxBytes - byteCount)
+                    .setGroupId(group.getGroupId())
+                    .build();
+            records.addRecords(record);
+            byteCount += record.getSerializedSize();
+            if (cursor.isFinished) {
+                cursor = null;
+                groupIndex++;
+            }
+        }
+        ByteString encoded = records.build().toByteString();
+        return CopyChunk.newBuilder()
+                .setRecords(encoded)
+                .setChecksum(SnapshotSender.computeChecksum(encoded))
+                .setIsLast(groupIndex == groups.size());
+    }
+
+    @Override
+    public void close() {
+        snapshot.close();
+    }
+
+    /** Emits the promise and any skip, the committed entries, the rows, and then the tail. */
+    private final class GroupCursor {
+        private final PulledGroup receiver;
+        private final ReplicaImage image;
+        private final GroupHeader header;
+        private final boolean isSkipping;
+        private long commitPosition;
+        private @Nullable ByteString nextRowKey;
+        private boolean isStarted;
+        private boolean isFinished;
+
+        GroupCursor(PulledGroup receiver, ReplicaImage image) {
+            this.receiver = receiver;
+            this.image = image;
+            header = image.getHeader();
+            isSkipping = receiver.getCommitPosition() < header.getStablePosition();
+            commitPosition = Math.max(receiver.getCommitPosition(), header.getStablePosition());
+            boolean hasUsableRows = !header.getLacksRows()
+                    && (header.getCommitPosition() >= commitPosition || receiver.getAcceptsOldRows());
+            if (receiver.getRequestsRows() && hasUsableRows && (isSkipping || !receiver.getHasRows())) {
+                nextRowKey = ByteString.EMPTY;
+            }
+        }
+
+        GroupRecord.Builder readRecord(int maxBytes) {
+            GroupRecord.Builder record = GroupRecord.newBuilder();
+            if (!isStarted) {
+                isStarted = true;
+                record.setPromisedBallot(ReplicaCodec.getPromisedBallot(header));
+                if (isSkipping) {
+                    record.setDropsRows(receiver.getHasRows() && receiver.getCommitPosition() > 0)
+                            .setSkip(Skip.newBuilder()
+                                    .setPosition(commitPosition)
+                                    .setState(header.getState()));
+                }
+            }
+            if (commitPosition < header.getCommitPosition()) {
+                addCommittedEntries(record, maxBytes);
+                return record;
+            }
+            if (nextRowKey != null && !addRows(record, nextRowKey, maxBytes)) {
+                return record;
+            }
+            isFinished = true;
+            return addTail(record);
+        }
+
+        private void addCommittedEntries(GroupRecord.Builder record, int maxBytes) {
+            for (int byteCount = 0; byteCount < maxBytes && commitPosition < header.getCommitPosition(); ) {
+                Entry entry = image.readEntry(snapshot, ++commitPosition);
+                record.addLearnedEntries(entry);
+                byteCount += entry.getSerializedSize();
+            }
+        }
+
+        /** Returns whether these were the last rows. */
+        private boolean addRows(GroupRecord.Builder record, ByteString startKey, int maxBytes) {
+            SnapshotChunk.Builder rows = SnapshotSender.readChunk(
+                    image.getRows(snapshot),
+                    maxBytes,
+                    SnapshotChunk.newBuilder().setStartKey(startKey));
+            record.addSnapshotEffects(rows.getEffects());
+            nextRowKey = rows.getNextKey();
+            if (nextRowKey.isEmpty()) {
+                record.setInstalledState(header.getState());
+            }
+            return nextRowKey.isEmpty();
+        }
+
+        private GroupRecord.Builder addTail(GroupRecord.Builder record) {
+            Mark receiverEnd = Ballots.createMark(
+                    receiver.getLogEnd().getBallot(),
+                    Math.max(receiver.getLogEnd().getPosition(), commitPosition));
+            if (CopyPage.isLogHigher(header, receiverEnd)) {
+                AcceptedEntries.Builder tail = record.getCopiedTailBuilder()
+                        .setBallot(header.getAcceptedBallot())
+                        .setFirstPosition(commitPosition + 1);
+                for (long position = commitPosition + 1; position <= header.getLastPosition(); position++) {
+                    tail.addEntries(image.readEntry(snapshot, position));
+                }
+            }
+            return record;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.kopra.core.membership.copy;
+
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.replica.RecoveredState;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.EventCounts;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Deletes the data of shards whose copy to another node has ended, and the change lists of removed members. */
+public final class ShardCleaner {
+    private final NodeContext context;
+
+    /** The shards that may have data here. */
+    private final BitSet occupiedShards = new BitSet();
+
+    private final BitSet releasedShards = new BitSet();
+    private int removedMemberCount;
+
+    public ShardCleaner(NodeContext context, RecoveredState recovered) {
+        this.context = context;
+        recovered.dirtyReplicas().forEach(replica -> occupiedShards.set(replica.getShard()));
+        reviewShards();
+        context.runtime().queryStore(ShardCleaner::findOccupiedShards, shards -> {
+            occupiedShards.or(shards);
+            reviewShards();
+        });
+    }
+
+    private static BitSet findOccupiedShards(StoreSnapshot snapshot) {
+        BitSet shards = new BitSet();
+        for (int nextShard = -1; shards.length() > nextShard; ) {
+            nextShard = shards.length();
+            snapshot.scanRange(
+                    Table.HEADERS, StoreKeys.createShardKey(nextShard), StoreKeys.GROUP_END, false, (key, _) -> {
+                        shards.set(StoreKeys.parseShard(key));
+                        return false;
+                    });
+        }
+        return shards;
+    }
+
+    /** Compares the shards that have data here with the current map. */
+    public void reviewShards() {
+        Topology topology = context.topology();
+        ShardMap shardMap = topology.getShardMap();
+        for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
+            boolean isStored =
+                    ShardRecords.isStoredBy(shardMap.getShards(shard), topology.getSite(), topology.getMemberId());
+            if (isStored) {
+                occupiedShards.set(shard);
+            }
+            releasedShards.set(shard, !isStored && occupiedShards.get(shard));
+        }
+        if (removedMemberCount != shardMap.getLastMemberId() - shardMap.getMembersCount()) {
+            removedMemberCount = shardMap.getLastMemberId() - shardMap.getMembersCount();
+            deleteChangeLists(shardMap);
+        }
+    }
+
+    /** The map lists its members by ascending id, so the ids between two of them have been removed. */
+    private void deleteChangeLists(ShardMap shardMap) {
+        int firstRemovedId = 1;
+        List<Integer> endIds = new ArrayList<>();
+        shardMap.getMembersList().forEach(member -> endIds.add(member.getMemberId()));
+        endIds.add(shardMap.getLastMemberId() + 1);
+        for (int endId : endIds) {
+            if (firstRemovedId < endId) {
+                context.batches()
+                        .addWrite(new StoreWrite.DeleteRange(
+                                Table.METADATA,
+                                StoreKeys.createChangeListKey(firstRemovedId, 0),
+                                StoreKeys.createChangeListKey(endId, 0)));
+            }
+            firstRemovedId = endId + 1;
+        }
+    }
+
+    /** Called once per tick. */
+    public void dropReleasedShards() {
+        if (!releasedShards.isEmpty()) {
+            BitSet droppedShards = context.replicas().dropIdleShards(releasedShards);
+            releasedShards.andNot(droppedShards);
+            occupiedShards.andNot(droppedShards);
+            context.runtime().events().countEvents(EventCounts.Event.DROPPED_SHARDS, droppedShards.cardinality());
+        }
+    }
+}

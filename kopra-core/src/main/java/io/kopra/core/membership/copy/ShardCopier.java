@@ -1,0 +1,198 @@
+package io.kopra.core.membership.copy;
+
+import io.kopra.api.proto.Member;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.Membership;
+import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.proto.CopyReply;
+import io.kopra.core.proto.CopyRequest;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.EventCounts;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Copies the shards that this node is joining, a bounded number at a time, and records each copy that is complete. */
+public final class ShardCopier {
+    private static final int MAX_COPIES = 64;
+    private static final int MAX_PAGE_GROUPS = 512;
+    private static final int MIN_CHUNK_BYTES = 128;
+    private static final int MAX_CHUNK_BYTES = 2 << 20;
+    private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
+
+    /** A shard whose data is here, and that waits for its change lists to be stored and for older leases to end. */
+    private record FinishedCopy(long joinEpoch, long listedSequence, long leaseEndNanos) {}
+
+    private final NodeContext context;
+    private final Membership.Sender sender;
+    private final ChangeLog changeLog;
+    private final ArrayDeque<Integer> waitingShards = new ArrayDeque<>();
+    private final Map<Integer, ShardCopy> copies = new TreeMap<>();
+    private final Map<Integer, FinishedCopy> finishedCopies = new TreeMap<>();
+
+    /** Durable. A copy that was reported is never repeated, because the node may become a voter at any time. */
+    private final Map<Integer, Long> copiedJoinEpochs = new TreeMap<>();
+
+    private final Set<Integer> silentSourceIds = new HashSet<>();
+    private boolean isLoaded;
+    private long lastRequestId;
+
+    public ShardCopier(NodeContext context, Membership.Sender sender, ChangeLog changeLog) {
+        this.context = context;
+        this.sender = sender;
+        this.changeLog = changeLog;
+        lastRequestId = (long) context.incarnation() << 40;
+        context.batches()
+                .runAfterWrite(() -> context.runtime()
+                        .queryStore(
+                                snapshot -> StoreKeys.readShardValues(snapshot, StoreKeys.COPIED_JOIN_EPOCHS),
+                                epochs -> {
+                                    copiedJoinEpochs.putAll(epochs);
+                                    isLoaded = true;
+                                    reviewJoins();
+                                }));
+    }
+
+    /** Returns, by shard, the join epochs for which this node may be made a voter. */
+    public Map<Integer, Long> getCopiedJoinEpochs() {
+        return copiedJoinEpochs;
+    }
+
+    /** Cancels the copies that the current map does not call for, and queues the new ones. */
+    public void reviewJoins() {
+        if (!isLoaded) {
+            return;
+        }
+        copies.entrySet().removeIf(copy -> {
+            boolean isObsolete = copy.getValue().getJoinEpoch() != getJoinEpoch(copy.getKey());
+            if (isObsolete) {
+                copy.getValue().releasePage();
+            }
+            return isObsolete;
+        });
+        finishedCopies.entrySet().removeIf(copy -> copy.getValue().joinEpoch() != getJoinEpoch(copy.getKey()));
+        copiedJoinEpochs.entrySet().removeIf(copy -> copy.getValue() != getJoinEpoch(copy.getKey()));
+        waitingShards.clear();
+        for (int shard = 0; shard < context.topology().getShardMap().getShardsCount(); shard++) {
+            if (getJoinEpoch(shard) != 0
+                    && !copies.containsKey(shard)
+                    && !finishedCopies.containsKey(shard)
+                    && !copiedJoinEpochs.containsKey(shard)) {
+                waitingShards.add(shard);
+            }
+        }
+    }
+
+    /** Called once per tick. */
+    public void advanceCopies() {
+        List.copyOf(copies.values()).forEach(ShardCopy::retryStep);
+        startCopies();
+        finishedCopies.forEach((shard, copy) -> {
+            if (context.getNowNanos() >= copy.leaseEndNanos() && changeLog.isSettledThrough(copy.listedSequence())) {
+                saveCopiedShard(shard, copy.joinEpoch());
+            }
+        });
+    }
+
+    private void startCopies() {
+        while (copies.size() < MAX_COPIES && !waitingShards.isEmpty()) {
+            int shard = waitingShards.remove();
+            ShardCopy copy = new ShardCopy(context, this, shard, getJoinEpoch(shard));
+            copies.put(shard, copy);
+            context.runtime().timers().scheduleAfter(0, () -> {
+                if (copy.equals(copies.get(shard))) {
+                    copy.startPage();
+                }
+            });
+        }
+    }
+
+    public void handleReply(Member source, CopyReply reply) {
+        silentSourceIds.remove(source.getMemberId());
+        ShardCopy copy = copies.get(reply.getShard());
+        if (copy != null) {
+            copy.handleReply(source, reply);
+        }
+    }
+
+    /**
+     * A reader that has not heard of the join holds grants from a majority, and thus from a source. That source grants
+     * nothing more in the old epoch, so after {@code maxLeaseNanos} no read depends on the former member's grants.
+     */
+    void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
+        copies.remove(shard);
+        long waitNanos = (long) (maxLeaseNanos * (1 + context.getIntervals().driftMargin()));
+        finishedCopies.put(
+                shard,
+                new FinishedCopy(joinEpoch, context.batches().getOpenSequence(), context.getNowNanos() + waitNanos));
+        context.batches().runAfterLazySync(() -> {});
+        startCopies();
+    }
+
+    private void saveCopiedShard(int shard, long joinEpoch) {
+        finishedCopies.put(shard, new FinishedCopy(joinEpoch, 0, Long.MAX_VALUE));
+        context.batches()
+                .saveMetadata(
+                        StoreKeys.createShardValueKey(StoreKeys.COPIED_JOIN_EPOCHS, shard),
+                        StoreKeys.encodeLong(joinEpoch));
+        context.batches().runAfterLazySync(() -> {
+            if (getJoinEpoch(shard) == joinEpoch) {
+                context.countEvent(EventCounts.Event.COPIED_SHARDS);
+                finishedCopies.remove(shard);
+                copiedJoinEpochs.put(shard, joinEpoch);
+            }
+        });
+    }
+
+    private long getJoinEpoch(int shard) {
+        Topology topology = context.topology();
+        return ShardRecords.getJoinEpoch(
+                topology.getShardMap().getShards(shard), topology.getSite(), topology.getMemberId());
+    }
+
+    /** The replicas of all pages in flight are pinned, and take at most half of the cache. */
+    int getPageGroupCount() {
+        return Math.clamp(
+                context.runtime().settings().capacity().maxCachedGroups() / (2 * copies.size()), 2, MAX_PAGE_GROUPS);
+    }
+
+    int getChunkBytes() {
+        long budgetBytes = Math.min(
+                MAX_BYTES_IN_FLIGHT, context.runtime().settings().capacity().maxBufferedBytes() / 16);
+        return Math.clamp(budgetBytes / copies.size(), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    }
+
+    /** Pages stop waiting for a source that has let a listing time out, until it answers again. */
+    void noteSilentSource(int memberId) {
+        silentSourceIds.add(memberId);
+    }
+
+    boolean isSilentSource(int memberId) {
+        return silentSourceIds.contains(memberId);
+    }
+
+    boolean isUnreachable(int memberId) {
+        Peer peer = context.topology().findPeer(memberId);
+        return context.topology().findMember(memberId) == null || (peer != null && peer.isSuspected());
+    }
+
+    long createRequestId() {
+        return ++lastRequestId;
+    }
+
+    ChangeLog getChangeLog() {
+        return changeLog;
+    }
+
+    void sendRequest(int memberId, CopyRequest.Builder request) {
+        sender.sendMessage(memberId, Lane.BULK, MembershipMessage.newBuilder().setCopyRequest(request));
+    }
+}

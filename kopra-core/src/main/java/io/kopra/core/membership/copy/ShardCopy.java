@@ -1,0 +1,240 @@
+package io.kopra.core.membership.copy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.core.NodeContext;
+import io.kopra.core.catchup.SnapshotSender;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.proto.CopiedRecords;
+import io.kopra.core.proto.CopyChunk;
+import io.kopra.core.proto.CopyReply;
+import io.kopra.core.proto.CopyRequest;
+import io.kopra.core.proto.ListHeaders;
+import io.kopra.core.proto.PullGroups;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.Intervals;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The copy of one shard to this node, a page at a time. One request is in flight, so the receiver sets the pace. */
+final class ShardCopy {
+    /** A page that needs more pulls was listed too long ago, or a source cannot give what its header showed. */
+    private static final int MAX_PULLS_PER_PAGE = 12;
+
+    private static final int MAX_CHUNK_ATTEMPTS = 4;
+
+    private final NodeContext context;
+    private final ShardCopier copier;
+    private final int shard;
+    private final long joinEpoch;
+    private final Map<Integer, CopyPage.Listing> listingsBySite = new TreeMap<>();
+    private ByteString startKey;
+    private long requestId;
+    private long sentNanos;
+    private long maxLeaseNanos;
+
+    /** Null while the next page is being listed. */
+    private @Nullable CopyPage page;
+
+    /** The request for the next chunk, if one is expected. */
+    private PullGroups.@Nullable Builder pull;
+
+    private int sourceId;
+    private int pullCount;
+    private int attemptCount;
+
+    /** The step that waits for the disk, or for the next tick. */
+    private @Nullable Runnable deferredStep;
+
+    ShardCopy(NodeContext context, ShardCopier copier, int shard, long joinEpoch) {
+        this.context = context;
+        this.copier = copier;
+        this.shard = shard;
+        this.joinEpoch = joinEpoch;
+        startKey = StoreKeys.createShardKey(shard);
+        maxLeaseNanos = context.getIntervals().leaseNanos();
+    }
+
+    long getJoinEpoch() {
+        return joinEpoch;
+    }
+
+    /** Drops the current page, so that no reply to an earlier request has any effect. */
+    void releasePage() {
+        if (page != null) {
+            page.releaseReplicas();
+        }
+        page = null;
+        pull = null;
+        requestId = 0;
+    }
+
+    void startPage() {
+        if (deferIfBacklogged(this::startPage)) {
+            return;
+        }
+        requestId = copier.createRequestId();
+        listingsBySite.clear();
+        pullCount = 0;
+        requestListings();
+        comparePageIfListed(false);
+    }
+
+    private void restartPage() {
+        releasePage();
+        deferredStep = this::startPage;
+    }
+
+    private void requestListings() {
+        sentNanos = context.getNowNanos();
+        ListHeaders.Builder list =
+                ListHeaders.newBuilder().setStartKey(startKey).setLimit(copier.getPageGroupCount());
+        listUnansweredSources()
+                .forEach(
+                        memberId -> copier.sendRequest(memberId, createRequest().setListHeaders(list)));
+    }
+
+    private List<Integer> listUnansweredSources() {
+        Shard record = getRecord();
+        return IntStream.range(0, record.getMemberIdsCount())
+                .filter(site -> !listingsBySite.containsKey(site))
+                .map(site -> ShardRecords.getSourceId(record, site))
+                .filter(memberId -> memberId != ShardRecords.NO_MEMBER)
+                .boxed()
+                .toList();
+    }
+
+    void handleReply(Member source, CopyReply reply) {
+        if (reply.getRequestId() != requestId) {
+            return;
+        }
+        if (reply.hasHeaderPage() && page == null) {
+            boolean isVoter = ShardRecords.getVoterId(getRecord(), source.getSite()) == source.getMemberId();
+            listingsBySite.putIfAbsent(source.getSite(), new CopyPage.Listing(source, isVoter, reply.getHeaderPage()));
+            maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
+            comparePageIfListed(false);
+        } else if (reply.hasChunk() && page != null && pull != null) {
+            applyChunk(page, pull, reply.getChunk());
+        }
+    }
+
+    /** A majority is enough. Waiting for the other live sources saves listing every group to them. */
+    private void comparePageIfListed(boolean isOverdue) {
+        Shard record = getRecord();
+        List<Integer> unansweredIds = listUnansweredSources();
+        boolean isLastResort = record.getIsRecovering() && unansweredIds.isEmpty();
+        if (listingsBySite.size() < ShardRecords.getMajority(record) && !isLastResort) {
+            return;
+        }
+        if (isOverdue) {
+            unansweredIds.forEach(copier::noteSilentSource);
+        } else if (!unansweredIds.stream().allMatch(copier::isSilentSource)) {
+            return;
+        }
+        VoterSet voters = Objects.requireNonNull(context.topology().findVoters(shard));
+        List<CopyPage.Listing> listings = listingsBySite.values().stream()
+                .sorted(Comparator.comparingInt(listing -> voters.getRoundTripMicros(
+                        context.getSite(), listing.source().getSite())))
+                .toList();
+        CopyPage listedPage = new CopyPage(context, shard, listings, isLastResort);
+        page = listedPage;
+        listedPage.loadReplicas(() -> continuePage(listedPage));
+    }
+
+    private void continuePage(CopyPage current) {
+        CopyPage.Pull next = current.choosePull();
+        if (next != null && ++pullCount <= MAX_PULLS_PER_PAGE) {
+            requestId = copier.createRequestId();
+            sourceId = next.source().getMemberId();
+            attemptCount = 0;
+            requestChunk(PullGroups.newBuilder().addAllGroups(next.groups()));
+        } else if (next != null || !current.hasAllRows()) {
+            restartPage();
+        } else {
+            current.finishGroups(copier.getChangeLog());
+            releasePage();
+            startKey = current.getNextKey();
+            if (startKey.isEmpty()) {
+                copier.finishCopy(shard, joinEpoch, maxLeaseNanos);
+            } else {
+                startPage();
+            }
+        }
+    }
+
+    private void requestChunk(PullGroups.Builder request) {
+        if (!deferIfBacklogged(() -> requestChunk(request))) {
+            pull = request.setMaxBytes(copier.getChunkBytes());
+            sentNanos = context.getNowNanos();
+            copier.sendRequest(sourceId, createRequest().setPullGroups(request));
+        }
+    }
+
+    private void applyChunk(CopyPage current, PullGroups.Builder request, CopyChunk chunk) {
+        if (chunk.getChunkIndex() != request.getChunkIndex()
+                || chunk.getChecksum() != SnapshotSender.computeChecksum(chunk.getRecords())) {
+            return;
+        }
+        pull = null;
+        deferredStep = null;
+        attemptCount = 0;
+        context.runtime()
+                .events()
+                .countEvents(EventCounts.Event.COPIED_BYTES, chunk.getRecords().size());
+        StoredMessages.parseMessage(CopiedRecords.parser(), chunk.getRecords())
+                .getRecordsList()
+                .forEach(current::applyRecord);
+        if (chunk.getIsLast()) {
+            continuePage(current);
+        } else {
+            requestChunk(
+                    PullGroups.newBuilder().setStreamId(chunk.getStreamId()).setChunkIndex(chunk.getChunkIndex() + 1));
+        }
+    }
+
+    /** Resumes a deferred step, or repeats an overdue request. Called once per tick. */
+    void retryStep() {
+        Runnable step = deferredStep;
+        long elapsedNanos = context.getNowNanos() - sentNanos;
+        Intervals intervals = context.getIntervals();
+        if (step != null) {
+            deferredStep = null;
+            step.run();
+        } else if (page == null && elapsedNanos >= intervals.getSettleNanos()) {
+            requestListings();
+            comparePageIfListed(true);
+        } else if (pull != null && elapsedNanos >= (1 + attemptCount) * intervals.leaseNanos()) {
+            if (++attemptCount < MAX_CHUNK_ATTEMPTS && !copier.isUnreachable(sourceId)) {
+                requestChunk(pull);
+            } else {
+                restartPage();
+            }
+        }
+    }
+
+    private boolean deferIfBacklogged(Runnable step) {
+        boolean isBacklogged =
+                context.batches().isBacklogged() || context.replicas().isBacklogged() || context.isDiskFull();
+        if (isBacklogged) {
+            deferredStep = step;
+        }
+        return isBacklogged;
+    }
+
+    private CopyRequest.Builder createRequest() {
+        return CopyRequest.newBuilder().setShard(shard).setJoinEpoch(joinEpoch).setRequestId(requestId);
+    }
+
+    private Shard getRecord() {
+        return context.topology().getShardMap().getShards(shard);
+    }
+}

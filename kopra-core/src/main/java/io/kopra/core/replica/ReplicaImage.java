@@ -1,0 +1,41 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupHeader;
+import java.util.List;
+
+/** A replica at one moment, readable on a worker together with a snapshot of the store from that moment. */
+public final class ReplicaImage {
+    private final ByteString groupKey;
+    private final GroupHeader header;
+    private final long firstHeapPosition;
+    private final List<Entry> heapEntries;
+    private final RowOverlay overlay;
+
+    public ReplicaImage(Replica replica) {
+        groupKey = replica.createGroupKey();
+        header = ReplicaCodec.createHeader(replica, replica.lastSequence);
+        firstHeapPosition = replica.getFirstHeapPosition();
+        heapEntries = replica.copyEntriesFrom(firstHeapPosition);
+        overlay = new RowOverlay(replica.copyUnwrittenEffects());
+    }
+
+    public GroupHeader getHeader() {
+        return header;
+    }
+
+    /** Returns the entry at a position above the stable position. */
+    public Entry readEntry(StoreSnapshot snapshot, long position) {
+        return position >= firstHeapPosition
+                ? heapEntries.get((int) (position - firstHeapPosition))
+                : ReplicaCodec.loadEntries(snapshot, groupKey, position, position, Long.MAX_VALUE)
+                        .getFirst();
+    }
+
+    /** Returns the rows at the commit position. The caller closes {@code snapshot}, and not the view. */
+    public RowView getRows(StoreSnapshot snapshot) {
+        return new RowView(snapshot, groupKey, overlay);
+    }
+}

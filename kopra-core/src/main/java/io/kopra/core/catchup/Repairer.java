@@ -51,7 +51,8 @@ public final class Repairer {
         int site = leaderChoice.chooseLeaderSite(replica, voters, declinedSites);
         if (site == context.getSite()) {
             leadGroup(replica, voters);
-        } else if (site != LeaderChoice.NO_SITE && learner.tryStartFetch(replica)) {
+        } else if (site != LeaderChoice.NO_SITE && (declinedSites != 0 || learner.tryStartFetch(replica))) {
+            // Passing a fetch on is not rate-limited: its origin is, and each hop adds a declined site.
             Fetch.Builder fetch = Fetch.newBuilder()
                     .setUnresolved(unresolved)
                     .setIsBackground(isBackground)
@@ -73,7 +74,9 @@ public final class Repairer {
             if (replica.hasTail()) {
                 replicator.resumeTail(replica);
             }
-        } else if (voters.hasLiveMajority() && learner.tryStartFetch(replica)) {
+        } else if (voters.hasLiveMajority() && context.getNowNanos() >= replica.getActivity().nextElectionNanos) {
+            replica.getActivity().nextElectionNanos =
+                    context.getNowNanos() + context.getIntervals().getRetryNanos();
             elections.startElection(replica, false);
         }
     }

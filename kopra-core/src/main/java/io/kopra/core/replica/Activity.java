@@ -18,6 +18,9 @@ public final class Activity {
     /** The earliest time of the next request for missing entries. */
     public long nextFetchNanos;
 
+    /** The earliest time of the next election that a repair starts. */
+    public long nextElectionNanos;
+
     /** The replica is in the queue of those that are checked for overdue work. */
     public boolean isAwaitingCheck;
 

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class DiskStorageTest {
@@ -32,6 +34,7 @@ class DiskStorageTest {
 
     private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     private final List<Long> replayedSequences = new ArrayList<>();
+    private StorageSettings settings = SETTINGS;
     private DataDirectory directory;
     private DiskStorage storage;
     private long lastSequence;
@@ -48,8 +51,12 @@ class DiskStorageTest {
         directory.close();
     }
 
-    @Test
-    void replaysFromRedoSequenceAfterClose() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replaysFromRedoSequenceAfterClose(boolean usesDirectIo) throws Exception {
+        storage.close();
+        settings = new StorageSettings(SETTINGS.memoryBytes(), 0, usesDirectIo, SETTINGS.wal());
+        openStorage();
         writeBatches(20, 100, 5);
         storage.close();
         openStorage();
@@ -128,7 +135,7 @@ class DiskStorageTest {
     }
 
     private void openStorage() throws IOException {
-        storage = DiskStorage.open(directory, SETTINGS, Runnable::run, fatalError::complete);
+        storage = DiskStorage.open(directory, settings, Runnable::run, fatalError::complete);
         lastSequence = storage.replayWal((sequence, records) -> {
             replayedSequences.add(sequence);
             return TestBatches.replayBatch(sequence, records);

@@ -36,6 +36,10 @@ public final class LocalWalDirectory implements WalDirectory {
     @Override
     public WalFile openFile(String name) throws IOException {
         Path file = path.resolve(name);
+        if (!usesDirectIo && Files.exists(file)) {
+            // After a failed fsync, Linux keeps the unwritten pages readable and marks them clean.
+            PageCache.evictFile(file);
+        }
         try {
             return new LocalWalFile(
                     usesDirectIo

@@ -8,7 +8,10 @@ public interface WalDirectory {
     /** Returns the file names, in any order. */
     List<String> listFiles() throws IOException;
 
-    /** Opens a file for reading and writing, and creates it empty if it does not exist. */
+    /**
+     * Opens a file for reading and writing, and creates it empty if it does not exist. Reads never return a write that
+     * an earlier, failed sync has discarded, so a successful sync makes everything that is readable durable.
+     */
     WalFile openFile(String name) throws IOException;
 
     void deleteFile(String name) throws IOException;

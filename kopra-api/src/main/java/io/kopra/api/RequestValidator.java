@@ -235,7 +235,8 @@ public final class RequestValidator {
         }
     }
 
-    private static void validateRows(List<Row> rows) {
+    /** Checks rows that one transaction puts. */
+    public static void validateRows(List<Row> rows) {
         long byteCount = 0;
         for (Row row : rows) {
             validateRow(row);

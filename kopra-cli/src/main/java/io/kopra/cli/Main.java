@@ -1,6 +1,7 @@
 package io.kopra.cli;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
 import io.kopra.cli.command.BenchMergeCommand;
 import io.kopra.cli.command.CallCommand;
@@ -47,6 +48,7 @@ public final class Main {
             StatusCommand.class,
             StartCommand.class,
             InitCommand.class,
+            BackupCommand.class,
             BenchCommand.class,
             BenchMergeCommand.class,
             VerifyCommand.class);

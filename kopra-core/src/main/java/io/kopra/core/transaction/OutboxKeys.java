@@ -11,7 +11,7 @@ public final class OutboxKeys {
     /** Precedes every message. */
     public static final MessageSequence NO_SEQUENCE = MessageSequence.getDefaultInstance();
 
-    private static final int SEQUENCE_BYTES = Long.BYTES + Integer.BYTES;
+    public static final int SEQUENCE_BYTES = Long.BYTES + Integer.BYTES;
 
     private OutboxKeys() {}
 
@@ -34,6 +34,12 @@ public final class OutboxKeys {
     /** Returns a key of {@link RowSpace#OUTBOX_DELIVERIES}. */
     public static ByteString encodeDeliveryKey(String receiverGroupId, MessageSequence sequence) {
         return encodeReceiver(receiverGroupId).concat(encodeSequence(sequence));
+    }
+
+    public static String decodeReceiver(ByteString deliveryKey) {
+        return deliveryKey
+                .substring(Short.BYTES, deliveryKey.size() - SEQUENCE_BYTES)
+                .toStringUtf8();
     }
 
     /** Returns a sequence above those of {@code position}, and below those of later positions. */

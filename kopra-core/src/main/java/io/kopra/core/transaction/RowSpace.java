@@ -113,7 +113,7 @@ public enum RowSpace {
         return mutation.build();
     }
 
-    static Row decodeRow(Row storedRow) {
+    public static Row decodeRow(Row storedRow) {
         return Mutations.createRow(decodeKey(storedRow.getKey()), storedRow.getValue());
     }
 

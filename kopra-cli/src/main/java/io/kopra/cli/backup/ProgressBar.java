@@ -1,0 +1,47 @@
+package io.kopra.cli.backup;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Prints the progress of one step, at most once a second, as whole lines that also suit a log. Thread-safe. */
+final class ProgressBar {
+    private static final int WIDTH = 30;
+    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Consumer<String> printer;
+    private final String label;
+    private final long total;
+    private final String unit;
+    private long completed;
+    private long nextPrintNanos = System.nanoTime() + INTERVAL_NANOS;
+
+    ProgressBar(Consumer<String> printer, String label, long total, String unit) {
+        this.printer = printer;
+        this.label = label;
+        this.total = total;
+        this.unit = unit;
+    }
+
+    synchronized void addCompleted(long count) {
+        setCompleted(completed + count);
+    }
+
+    synchronized void setCompleted(long count) {
+        completed = count;
+        if (System.nanoTime() - nextPrintNanos >= 0) {
+            nextPrintNanos = System.nanoTime() + INTERVAL_NANOS;
+            printLine();
+        }
+    }
+
+    synchronized void finishStep() {
+        completed = total;
+        printLine();
+    }
+
+    private void printLine() {
+        int filledWidth = completed >= total ? WIDTH : (int) (WIDTH * completed / total);
+        printer.accept("%-10s [%s%s] %,d of %,d %s"
+                .formatted(label, "#".repeat(filledWidth), ".".repeat(WIDTH - filledWidth), completed, total, unit));
+    }
+}

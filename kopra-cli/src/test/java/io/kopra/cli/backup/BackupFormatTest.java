@@ -1,0 +1,193 @@
+package io.kopra.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Mutations;
+import io.kopra.cli.framework.CommandException;
+import io.kopra.core.proto.BackupChunk;
+import io.kopra.core.proto.BackupFooter;
+import io.kopra.core.proto.BackupHeader;
+import io.kopra.core.proto.BackupRecord;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.proto.OutboxMessage;
+import io.kopra.core.transaction.OutboxKeys;
+import io.kopra.core.transaction.RowSpace;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class BackupFormatTest {
+    private static final BackupHeader HEADER =
+            BackupHeader.newBuilder().setBackupId(7).build();
+    private static final MessageSequence SEQUENCE =
+            MessageSequence.newBuilder().setPosition(3).build();
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void skipsChunksOfACopyThatStartedAgain() throws IOException {
+        List<BackupChunk> chunks = List.of(
+                createChunk("a", 5, 0, false),
+                createChunk("b", 1, 0, true),
+                createChunk("a", 9, 0, false),
+                createChunk("a", 9, 1, true));
+        BackupFile backup = new BackupFile(writeFile(chunks), _ -> {});
+        List<BackupChunk> visitedChunks = new ArrayList<>();
+        backup.visitChunks("", visitedChunks::add);
+
+        assertThat(visitedChunks).isEqualTo(chunks.subList(1, 4));
+        assertThat(backup.getSummary().groupCount()).isEqualTo(2);
+        assertThat(backup.getSummary().rowCount()).isEqualTo(3);
+    }
+
+    @Test
+    void namesTheCauseOfEachRefusal() throws IOException {
+        byte[] futureVersion = Files.readAllBytes(writeFile(List.of()));
+        futureVersion[11] = 2;
+        assertRefused(futureVersion, "format version 2");
+        assertRefused("site: a\nseeds: {}\n".getBytes(StandardCharsets.UTF_8), "not a Kopra backup");
+        assertRefused(Files.readAllBytes(writeFile(List.of(createChunk("a", 1, 0, false)))), "lack their last chunk");
+        assertRefused(Files.readAllBytes(writeFile(List.of(createChunk("a", 1, 1, true)))), "out of sequence");
+        assertRefused(Files.readAllBytes(writeFile(List.of(createChunk("kopra/map", 1, 0, true)))), "reserved prefix");
+    }
+
+    @Test
+    void detectsEveryTruncationAndBitFlip() throws IOException {
+        byte[] bytes =
+                Files.readAllBytes(writeFile(List.of(createChunk("a", 1, 0, true), createChunk("b", 1, 0, true))));
+        assertRefused(Arrays.copyOf(bytes, bytes.length + 1), "data follows the footer");
+        for (int index = 0; index < bytes.length; index++) {
+            assertRefused(Arrays.copyOf(bytes, index), "test");
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                byte[] damaged = bytes.clone();
+                damaged[index] ^= (byte) (1 << bit);
+                assertRefused(damaged, "test");
+            }
+        }
+    }
+
+    /** Checksums are recomputed, so the damage reaches the decoder and the code that plans a restore. */
+    @Test
+    void refusesOrAcceptsMutatedRecordsWithoutAnInternalError() throws IOException {
+        Random random = new Random(1);
+        byte[] original = BackupRecord.newBuilder()
+                .setChunk(createChunk("a", 1, 0, true))
+                .build()
+                .toByteArray();
+        int acceptedCount = 0;
+        int iterationCount = 20_000;
+        for (int iteration = 0; iteration < iterationCount; iteration++) {
+            byte[] record = original.clone();
+            for (int count = 1 + random.nextInt(3); count > 0; count--) {
+                record[random.nextInt(record.length)] = (byte) random.nextInt(random.nextBoolean() ? 16 : 256);
+            }
+            byte[] file = encodeFile(record);
+            try {
+                BackupIndex index = BackupIndex.verifyBackup(openReader(file), _ -> {});
+                PendingMessages messages = new PendingMessages();
+                index.visitChunks(
+                        openReader(file),
+                        chunk -> {
+                            messages.collectDeliveries(chunk);
+                            messages.collectMarks(chunk);
+                            messages.createImports(chunk);
+                        },
+                        _ -> {});
+                acceptedCount++;
+            } catch (CommandException exception) {
+                assertThat(exception.getError().code()).isEqualTo("INVALID_BACKUP");
+            }
+        }
+        assertThat(acceptedCount).isBetween(iterationCount / 100, iterationCount / 2);
+    }
+
+    @Test
+    void leavesNoFileUnlessFinishedAndNeverReplacesOne() throws IOException {
+        try (BackupWriter writer = new BackupWriter(directory.resolve("unfinished"), HEADER)) {
+            writer.writeChunk(createChunk("a", 1, 0, true));
+        }
+        assertThat(directory).isEmptyDirectory();
+        Path file = writeFile(List.of());
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
+        assertThatThrownBy(() -> new BackupWriter(file, HEADER)).hasMessageContaining("already exists");
+    }
+
+    private static BackupChunk createChunk(String groupId, long position, long chunkIndex, boolean isLast) {
+        OutboxMessage.Builder message = OutboxMessage.newBuilder();
+        message.getMessageBuilder()
+                .addReceiverGroupIds("b")
+                .getProcedureCallBuilder()
+                .setName("test");
+        ByteString sequence = OutboxKeys.encodeSequence(SEQUENCE);
+        return BackupChunk.newBuilder()
+                .setGroupId(groupId)
+                .setPosition(position)
+                .setChunkIndex(chunkIndex)
+                .setIsLast(isLast)
+                .addUserRows(Mutations.createRow(sequence, sequence))
+                .addInternalRows(RowSpace.OUTBOX_MESSAGES
+                        .createPut(sequence, message.build().toByteString())
+                        .getPut())
+                .addInternalRows(RowSpace.OUTBOX_DELIVERIES
+                        .createPut(OutboxKeys.encodeDeliveryKey("b", SEQUENCE), ByteString.EMPTY)
+                        .getPut())
+                .addInternalRows(RowSpace.HIGH_WATER_MARKS
+                        .createPut(ByteString.copyFromUtf8("c"), sequence)
+                        .getPut())
+                .build();
+    }
+
+    private Path writeFile(List<BackupChunk> chunks) throws IOException {
+        Path file = directory.resolve("backup");
+        Files.deleteIfExists(file);
+        try (BackupWriter writer = new BackupWriter(file, HEADER)) {
+            chunks.forEach(writer::writeChunk);
+            writer.finishFile();
+        }
+        return file;
+    }
+
+    private static byte[] encodeFile(byte[] chunkRecord) {
+        ByteBuffer file = ByteBuffer.allocate(chunkRecord.length + 100)
+                .putLong(BackupFormat.MAGIC)
+                .putInt(BackupFormat.VERSION);
+        int checksum = 0;
+        for (byte[] record : List.of(
+                BackupRecord.newBuilder().setHeader(HEADER).build().toByteArray(),
+                chunkRecord,
+                BackupRecord.newBuilder()
+                        .setFooter(BackupFooter.getDefaultInstance())
+                        .build()
+                        .toByteArray())) {
+            checksum = BackupFormat.computeChecksum(checksum, record);
+            file.putInt(record.length).putInt(checksum).put(record);
+        }
+        return Arrays.copyOf(file.array(), file.position());
+    }
+
+    private static BackupReader openReader(byte[] bytes) {
+        return new BackupReader("test", new ByteArrayInputStream(bytes));
+    }
+
+    private static void assertRefused(byte[] bytes, String expectedMessage) {
+        assertThatThrownBy(() -> BackupIndex.verifyBackup(openReader(bytes), _ -> {}))
+                .isInstanceOf(CommandException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+}

@@ -1,0 +1,232 @@
+package io.kopra.cli.backup;
+
+import static io.kopra.cli.backup.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Transaction;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ProcedureCall;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Writes;
+import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.transaction.StoredMessages;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class BackupRestoreTest {
+    private static final Key KEY = Key.fromText("key");
+
+    @TempDir
+    private Path directory;
+
+    private TestCluster cluster;
+    private KopraClient client;
+    private String file;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(directory, "original");
+        client = cluster.getClient();
+        file = directory.resolve("backup").toString();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        GatedIncrement.gate.complete(null);
+        cluster.close();
+    }
+
+    @Test
+    void restoresLargeGroupAtANewPositionAndRefusesOldPositions() {
+        ByteString value = ByteString.copyFrom(new byte[100 << 10]);
+        long backupPosition = commitTransaction(
+                "mailbox",
+                transaction ->
+                        LongStream.range(0, 40).forEach(index -> transaction.putValue(Key.fromElements(index), value)));
+        List<Row> expectedRows = readRows("mailbox");
+        assertThat(cluster.runBackupCommand(0, "create", file, "--group", "mailbox")
+                        .get("row_count")
+                        .getAsLong())
+                .isEqualTo(40);
+        long damagedPosition = commitTransaction("mailbox", transaction -> {
+            transaction.deleteRange(KeyRanges.ALL_KEYS);
+            transaction.putLong(KEY, 1);
+        });
+
+        long position = cluster.runBackupCommand(0, "restore", file, "--group", "mailbox")
+                .get("position")
+                .getAsLong();
+        cluster.runBackupCommand(0, "restore", file, "--group", "mailbox", "--target-group", "copy");
+
+        assertThat(position).isGreaterThan(damagedPosition + 1);
+        assertThat(readRows("mailbox")).isEqualTo(expectedRows);
+        assertThat(readRows("copy")).isEqualTo(expectedRows);
+        for (long oldPosition : new long[] {backupPosition, damagedPosition}) {
+            assertThatThrownBy(() -> client.commitWrites("mailbox", oldPosition, Writes.getDefaultInstance(), TIMEOUT)
+                            .requireCommitted())
+                    .hasMessageContaining("STALE_POSITION");
+        }
+        assertThatThrownBy(() -> client.pollChanges("mailbox", position - 1, Duration.ofSeconds(1)))
+                .hasMessageContaining("POSITION_TOO_OLD");
+    }
+
+    @Test
+    void resumedRunSkipsWhatItHasRestored() {
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "create", file);
+        String[] restore = {"restore", file, "--all", "--resume", "0123456789abcdef"};
+        cluster.runBackupCommand(0, restore);
+        long position = commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
+        cluster.runBackupCommand(0, restore);
+        assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
+                .isEqualTo(position);
+    }
+
+    @Test
+    void refusesAmbiguousOrImpossibleRequests() {
+        assertThat(cluster.runBackupCommand(1, "create", file, "--group", "absent")
+                        .toString())
+                .contains("NOT_FOUND");
+        cluster.runBackupCommand(0, "create", file);
+        assertThat(cluster.runBackupCommand(1, "restore", file, "--group", "absent")
+                        .toString())
+                .contains("NOT_FOUND");
+        assertThat(cluster.runBackupCommand(2, "restore", file).toString()).contains("--all");
+    }
+
+    @Test
+    void sameClusterAppliesNoMessageAgain() throws InterruptedException {
+        createBackupWithMessageInFlight();
+        GatedIncrement.gate.complete(null);
+        waitUntil(() -> readCount(client, "slow") == 1);
+
+        JsonObject result = cluster.runBackupCommand(0, "restore", file, "--all");
+        sendIncrement(client, "sender", "fast", "slow");
+
+        // The restore has undone the first message at "slow". Delivery is in order, so a repeat would show here.
+        assertThat(result.get("resent_message_count").getAsLong()).isZero();
+        waitUntil(() -> isOutboxEmpty(client, "sender"));
+        assertThat(readCount(client, "fast")).isEqualTo(2);
+        assertThat(readCount(client, "slow")).isEqualTo(1);
+    }
+
+    @Test
+    void newClusterAppliesMessagesInFlightOnceAndKeepsDeadLettersAndNamedIds() throws Exception {
+        CommitRequest namedCommit = CommitRequest.newBuilder()
+                .setTransactionId(TransactionId.fromName("once").bytes())
+                .setProcedureCall(ProcedureCall.newBuilder().setName(GatedIncrement.NAME))
+                .build();
+        client.executeCommit("named", namedCommit, TIMEOUT).requireCommitted();
+        client.deleteGroup("deleted", TIMEOUT).requireCommitted();
+        sendIncrement(client, "other-sender", "deleted");
+        waitUntil(() -> isOutboxEmpty(client, "other-sender"));
+        createBackupWithMessageInFlight();
+        GatedIncrement.gate.complete(null);
+
+        try (TestCluster newCluster = new TestCluster(directory, "new")) {
+            KopraClient newClient = newCluster.getClient();
+            String[] restore = {"restore", file, "--all", "--resume", "0123456789abcdef"};
+            assertThat(newCluster
+                            .runBackupCommand(0, restore)
+                            .get("resent_message_count")
+                            .getAsLong())
+                    .isEqualTo(1);
+            newCluster.runBackupCommand(0, restore);
+            // The sender's new positions are below those that the old high-water marks cover.
+            sendIncrement(newClient, "sender", "fast", "slow", "deleted");
+            newClient.executeCommit("named", namedCommit, TIMEOUT).requireCommitted();
+
+            waitUntil(() -> isOutboxEmpty(newClient, "sender"));
+            assertThat(readCount(newClient, "fast")).isEqualTo(2);
+            assertThat(readCount(newClient, "slow")).isEqualTo(2);
+            assertThat(readCount(newClient, "named")).isEqualTo(1);
+            assertThat(executeQuery(
+                                    newClient,
+                                    "deleted",
+                                    Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()))
+                            .getRowsList())
+                    .hasSize(2);
+        }
+    }
+
+    /** The sender's outbox holds one message, which "fast" has applied and "slow" has not. */
+    private void createBackupWithMessageInFlight() throws InterruptedException {
+        for (long index = 0; index < 10; index++) {
+            commitTransaction("sender", transaction -> transaction.addLong(KEY, 1));
+        }
+        commitTransaction("slow", transaction -> transaction.putLong(KEY, 1));
+        GatedIncrement.gate = new CompletableFuture<>();
+        sendIncrement(client, "sender", "fast", "slow");
+        waitUntil(() -> readCount(client, "fast") == 1);
+        cluster.runBackupCommand(0, "create", file);
+    }
+
+    private long commitTransaction(String groupId, Consumer<Transaction> function) {
+        return client.runTransaction(groupId, TIMEOUT, function)
+                .requireCommitted()
+                .position();
+    }
+
+    private List<Row> readRows(String groupId) {
+        return client.runReadOnlyTransaction(
+                groupId, ReadMode.CURRENT, TIMEOUT, transaction -> transaction.scanRows(KeyRanges.ALL_KEYS, 1_000));
+    }
+
+    private static void sendIncrement(KopraClient client, String senderGroupId, String... receiverGroupIds) {
+        QueueMessage.Builder message = QueueMessage.newBuilder()
+                .addAllReceiverGroupIds(List.of(receiverGroupIds))
+                .setProcedureCall(ProcedureCall.newBuilder().setName(GatedIncrement.NAME));
+        client.commitWrites(
+                        senderGroupId, Writes.newBuilder().addMessages(message).build(), TIMEOUT)
+                .requireCommitted();
+    }
+
+    private static long readCount(KopraClient client, String groupId) {
+        return Counters.decodeCounter(client.getValue(groupId, GatedIncrement.COUNT_KEY, ReadMode.CURRENT, TIMEOUT)
+                .value());
+    }
+
+    private static boolean isOutboxEmpty(KopraClient client, String groupId) {
+        ByteString state = executeQuery(client, groupId, Query.newBuilder().setGetStoredState(true))
+                .getValue();
+        return StoredMessages.parseMessage(GroupState.parser(), state).getOutboxMessageCount() == 0;
+    }
+
+    private static QueryResult executeQuery(KopraClient client, String groupId, Query.Builder query) {
+        return client.executeRead(
+                        groupId, ReadRequest.newBuilder().addQueries(query).build(), TIMEOUT)
+                .getResults(0);
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(10);
+        }
+    }
+}

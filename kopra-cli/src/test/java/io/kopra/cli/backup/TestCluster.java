@@ -1,0 +1,95 @@
+package io.kopra.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
+import io.kopra.cli.Main;
+import io.kopra.client.AdminClient;
+import io.kopra.client.ClientConfig;
+import io.kopra.client.KopraClient;
+import io.kopra.core.NodeSettings;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.server.NodeServer;
+import io.kopra.server.config.NodeConfig;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A cluster of one node in this JVM. */
+final class TestCluster implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private final NodeServer server;
+    private final Path configFile;
+    private final KopraClient client;
+
+    TestCluster(Path directory, String clusterId) throws IOException {
+        String address;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + socket.getLocalPort();
+        }
+        NodeSettings.Timing defaults = NodeSettings.Timing.DEFAULT;
+        NodeConfig.Builder nodeConfig = NodeConfig.newBuilder("a1", address, directory.resolve(clusterId))
+                .setStorageMemoryBytes(16 << 20)
+                .setDiskReserveBytes(0)
+                .setUsesDirectIo(false)
+                .setTiming(new NodeSettings.Timing(
+                        defaults.leaseDuration(),
+                        defaults.maxClockDrift(),
+                        TIMEOUT,
+                        defaults.promotionDelay(),
+                        defaults.replacementDelay(),
+                        defaults.deduplicationWindow(),
+                        defaults.scrubInterval()));
+        server = NodeServer.start(nodeConfig.build());
+        ClientConfig config = new ClientConfig("a", Map.of("a", List.of(address)), null, Map.of());
+        configFile = directory.resolve(clusterId + ".yaml");
+        config.writeFile(configFile);
+        Member member =
+                Member.newBuilder().setNodeName("a1").setAddress(address).build();
+        ShardMap shardMap = ShardMaps.createShardMap(
+                clusterId, List.of(Site.newBuilder().setName("a").build()), List.of(member), 8);
+        try (AdminClient admin = new AdminClient(config)) {
+            admin.initializeNode(address, shardMap, TIMEOUT).join();
+        }
+        client = new KopraClient(config);
+    }
+
+    KopraClient getClient() {
+        return client;
+    }
+
+    /** Runs {@code kopra backup ARGUMENTS}, and returns its JSON output. */
+    JsonObject runBackupCommand(int expectedExitStatus, String... arguments) {
+        List<String> commandLine = new ArrayList<>(List.of("backup"));
+        commandLine.addAll(List.of(arguments));
+        commandLine.addAll(List.of("--config", configFile.toString(), "--timeout", "30", "--json"));
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        int exitStatus = Main.runCommandLine(
+                commandLine,
+                new PrintStream(output, true, StandardCharsets.UTF_8),
+                new PrintStream(OutputStream.nullOutputStream()));
+        String json = output.toString(StandardCharsets.UTF_8);
+        assertThat(exitStatus).as(json).isEqualTo(expectedExitStatus);
+        return JsonParser.parseString(json).getAsJsonObject();
+    }
+
+    @Override
+    public void close() throws IOException {
+        client.close();
+        server.close();
+    }
+}

@@ -56,6 +56,9 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {
+        if (request.getCollectsGarbage()) {
+            System.gc();
+        }
         runOnLoop(Priority.CONTROL, responses, onResult -> onResult.accept(statusReader.get()));
     }
 

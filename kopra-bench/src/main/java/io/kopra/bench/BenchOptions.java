@@ -72,7 +72,7 @@ public final class BenchOptions {
     @Option(
             names = "--load-concurrency",
             paramLabel = "N",
-            description = "Groups that are loaded or verified at once. Default: 1000, or 1% of the groups up to 16000.")
+            description = "Groups that are loaded or verified at once. Default: 1000, or 5% of the groups up to 16000.")
     public @Nullable Integer loadConcurrency;
 
     @Option(
@@ -204,7 +204,7 @@ public final class BenchOptions {
     public int getLoadConcurrency(WorkloadKind workload) {
         return loadConcurrency != null
                 ? loadConcurrency
-                : Math.clamp(getGroupCount(workload) / generatorCount / 100, 1_000, 16_000)
+                : Math.clamp(getGroupCount(workload) / generatorCount / 20, 1_000, 16_000)
                         / Math.clamp(medianMessageCount / 8, 1, 100);
     }
 

@@ -60,7 +60,7 @@ public final class BenchRunner {
             Recorder recorder = new Recorder(siteNames, options.getTimeout(), options.generatorCount > 1);
             try (Sites sites = new Sites(config, siteNames, options.getTimeout());
                     OutageDriver outage = kind == WorkloadKind.OUTAGE
-                            ? new OutageDriver(options, siteCutter, shardMap, recorder)
+                            ? new OutageDriver(options, siteCutter, shardMap, recorder, findings)
                             : null) {
                 RunContext context = new RunContext(
                         options,

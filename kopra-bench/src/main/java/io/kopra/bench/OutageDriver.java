@@ -3,6 +3,7 @@ package io.kopra.bench;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.bench.measure.ClusterSnapshot;
+import io.kopra.bench.measure.Findings;
 import io.kopra.bench.measure.OutageObserver;
 import io.kopra.bench.measure.Recorder;
 import java.io.IOException;
@@ -18,7 +19,12 @@ final class OutageDriver implements AutoCloseable {
     private final OutageObserver observer;
     private boolean isCut;
 
-    OutageDriver(BenchOptions options, @Nullable SiteCutter cutter, ShardMap shardMap, Recorder recorder) {
+    OutageDriver(
+            BenchOptions options,
+            @Nullable SiteCutter cutter,
+            ShardMap shardMap,
+            Recorder recorder,
+            Findings findings) {
         List<String> siteNames =
                 shardMap.getSitesList().stream().map(Site::getName).toList();
         this.options = options;
@@ -34,7 +40,7 @@ final class OutageDriver implements AutoCloseable {
         long nodeCount = shardMap.getMembersList().stream()
                 .filter(member -> member.getSite() == site)
                 .count();
-        this.observer = new OutageObserver(site, siteName, (int) nodeCount, recorder);
+        this.observer = new OutageObserver(site, siteName, (int) nodeCount, recorder, findings);
         recorder.setFilter(observer);
     }
 
@@ -72,6 +78,7 @@ final class OutageDriver implements AutoCloseable {
         observer.observeSite(isCut, System.nanoTime());
         if (cutter != null && isCut) {
             cutter.cutSite(siteName);
+            observer.confirmIsolation(System.nanoTime());
         } else if (cutter != null) {
             cutter.healSite(siteName);
         }

@@ -1,5 +1,7 @@
 package io.kopra.bench.measure;
 
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
@@ -18,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Polls the status of every node, each from its own site so that a partition does not hide it. */
 public final class ClusterMonitor implements AutoCloseable {
@@ -61,9 +64,20 @@ public final class ClusterMonitor implements AutoCloseable {
         var _ = poller.scheduleAtFixedRate(this::pollNow, 0, 1, TimeUnit.SECONDS);
     }
 
-    public synchronized ClusterSnapshot pollNow() {
+    public synchronized void pollNow() {
         pollNodes(POLL_TIMEOUT);
-        return snapshot;
+    }
+
+    /** Returns the heap of a node after a full garbage collection, or null if the node does not answer. */
+    public @Nullable Long measureLiveHeapBytes(Member member) {
+        GetStatusRequest request =
+                GetStatusRequest.newBuilder().setCollectsGarbage(true).build();
+        return getAnyClient()
+                .callMethod(member.getAddress(), AdminGrpc.getGetStatusMethod(), request, CONNECT_TIMEOUT)
+                .exceptionally(_ -> NodeStatus.getDefaultInstance())
+                .join()
+                .getCountersMap()
+                .get("heap_after_gc_bytes");
     }
 
     public ClusterSnapshot getSnapshot() {

@@ -14,16 +14,19 @@ public final class OutageObserver implements Recorder.Filter {
     private final String siteName;
     private final int siteNodeCount;
     private final Recorder recorder;
+    private final Findings findings;
     private final LongAccumulator siteStallMicros = new LongAccumulator(Math::max, 0);
     private final LongAccumulator otherStallMicros = new LongAccumulator(Math::max, 0);
     private final LatencyCounter isolatedTraffic = new LatencyCounter();
     private final LatencyCounter catchUpTraffic = new LatencyCounter();
     private volatile @Nullable Long cutNanos;
+    private volatile @Nullable Long isolatedNanos;
     private volatile @Nullable Long healNanos;
     private @Nullable Long caughtUpNanos;
     private long peakLaggingGroupCount;
 
-    public OutageObserver(int site, String siteName, int siteNodeCount, Recorder recorder) {
+    public OutageObserver(int site, String siteName, int siteNodeCount, Recorder recorder, Findings findings) {
+        this.findings = findings;
         this.site = site;
         this.siteName = siteName;
         this.siteNodeCount = siteNodeCount;
@@ -37,6 +40,11 @@ public final class OutageObserver implements Recorder.Filter {
         } else if (!isCut && cutNanos != null && healNanos == null) {
             healNanos = nowNanos;
         }
+    }
+
+    /** States that the cut is certainly in effect, so that from now until the heal the site must acknowledge no new write. */
+    public void confirmIsolation(long nowNanos) {
+        isolatedNanos = nowNanos;
     }
 
     /** Drains the traffic of the past second if the site is catching up, and checks whether it has finished. */
@@ -66,6 +74,13 @@ public final class OutageObserver implements Recorder.Filter {
             return true;
         }
         if (arrival.clientSite() == site) {
+            Long isolatedTime = isolatedNanos;
+            if (outcome == Outcome.COMMITTED
+                    && healTime == null
+                    && isolatedTime != null
+                    && arrival.arrivalNanos() - isolatedTime > 0) {
+                findings.reportViolation("site " + siteName, "a write was acknowledged without a majority");
+            }
             synchronized (isolatedTraffic) {
                 isolatedTraffic.recordTransaction(outcome, latencyMicros, false);
             }

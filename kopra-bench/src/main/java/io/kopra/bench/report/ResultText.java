@@ -1,5 +1,6 @@
 package io.kopra.bench.report;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Locale;
 import java.util.Map;
@@ -19,9 +20,13 @@ public final class ResultText {
         line.appendText(
                 "%4d s %7d/s %6.2f%% in budget  p50/p99 ms:",
                 second.second(), total.count() - total.failedCount(), 100 * total.computeWithinBudgetFraction());
-        second.sites()
-                .forEach((site, summary) ->
-                        line.appendText("  %s %5.1f/%-5.0f", site, summary.p50Ms(), summary.p99Ms()));
+        second.sites().forEach((site, summary) -> {
+            if (summary.count() == 0) {
+                line.appendText("  %s %6s%5s", site, "-", "");
+            } else {
+                line.appendText("  %s %5.1f/%-5.0f", site, summary.p50Ms(), summary.p99Ms());
+            }
+        });
         if (total.failedCount() > 0) {
             line.appendText("  %d failed", total.failedCount());
         }
@@ -74,16 +79,17 @@ public final class ResultText {
         appendText(
                 "%n%-18s %11s %11s %9s %9s %9s %9s %9s%n",
                 heading, "Count", "Commits", "In budget", "p50 ms", "p99 ms", "p99.9 ms", "Max ms");
-        summaries.forEach((name, summary) -> appendText(
-                "%-18s %,11d %,11d %8.2f%% %9.1f %9.1f %9.1f %9.1f%n",
-                name,
-                summary.count(),
-                summary.commitCount(),
-                100 * summary.computeWithinBudgetFraction(),
-                summary.p50Ms(),
-                summary.p99Ms(),
-                summary.p999Ms(),
-                summary.maxMs()));
+        Maps.filterValues(summaries, summary -> summary != null && summary.count() > 0)
+                .forEach((name, summary) -> appendText(
+                        "%-18s %,11d %,11d %8.2f%% %9.1f %9.1f %9.1f %9.1f%n",
+                        name,
+                        summary.count(),
+                        summary.commitCount(),
+                        100 * summary.computeWithinBudgetFraction(),
+                        summary.p50Ms(),
+                        summary.p99Ms(),
+                        summary.p999Ms(),
+                        summary.maxMs()));
     }
 
     private void appendWorkloadFigures(BenchResult result) {

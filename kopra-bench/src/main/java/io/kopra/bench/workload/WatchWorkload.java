@@ -10,7 +10,6 @@ import io.kopra.api.Key;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ConditionalWrite;
-import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.bench.measure.Arrival;
 import io.kopra.bench.measure.BudgetClass;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** One watch for each of many groups on one node of the first site, and increments of a counter in a few of them. */
 final class WatchWorkload implements Workload {
     private static final int SITE = 0;
-    private static final String HEAP_COUNTER = "heap_after_gc_bytes";
     private static final Key COUNTER_KEY = Key.fromElements("counter");
     private static final ConditionalWrite INCREMENT =
             new ConditionalWriteBuilder().addLong(COUNTER_KEY, 1).build();
@@ -65,7 +63,7 @@ final class WatchWorkload implements Workload {
                         groupIds.size(),
                         group -> positions[group] =
                                 context.createGroup(groupIds.get(group), SITE, COUNTER_KEY, Counters.encodeCounter(0)));
-        heapBytesBefore = readHeapBytes();
+        heapBytesBefore = measureHeapBytes();
         IntStream.range(0, groupIds.size())
                 .forEach(group -> context.getSites()
                         .getClient(SITE)
@@ -80,7 +78,7 @@ final class WatchWorkload implements Workload {
     @Override
     public void verifyGroups() throws InterruptedException {
         notifications.awaitEffects(context.getDeliveryTimeout());
-        heapBytesAfter = readHeapBytes();
+        heapBytesAfter = measureHeapBytes();
         context.sweeper().verifyGroups(groupIds::get, group -> {
             String groupId = groupIds.get(group);
             long counter = Counters.decodeCounter(context.getSites()
@@ -144,12 +142,11 @@ final class WatchWorkload implements Workload {
         }
     }
 
-    private @Nullable Long readHeapBytes() {
-        for (NodeStatus status : context.monitor().pollNow().statuses()) {
-            if (status.getMemberId() == memberId) {
-                return status.getCountersMap().get(HEAP_COUNTER);
-            }
-        }
-        return null;
+    private @Nullable Long measureHeapBytes() {
+        return context.monitor()
+                .measureLiveHeapBytes(context.shardMap().getMembersList().stream()
+                        .filter(member -> member.getMemberId() == memberId)
+                        .findFirst()
+                        .orElseThrow());
     }
 }

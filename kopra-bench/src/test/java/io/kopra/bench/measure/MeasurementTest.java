@@ -19,6 +19,7 @@ class MeasurementTest {
     private static final RoundTrips ROUND_TRIPS = RoundTrips.parseList(SITES, new BenchOptions().roundTrips);
     private static final long SECOND = 1_000_000_000;
 
+    private final Findings findings = new Findings();
     private final Recorder recorder = new Recorder(SITES, Duration.ofSeconds(10), false);
 
     @Test
@@ -78,7 +79,7 @@ class MeasurementTest {
 
     @Test
     void measuresStallAndCatchUp() {
-        OutageObserver observer = new OutageObserver(4, "e", 1, recorder);
+        OutageObserver observer = new OutageObserver(4, "e", 1, recorder, findings);
         recorder.setFilter(observer);
         observer.observeSite(true, SECOND);
         recorder.recordSuccess(createArrival(SECOND, 0, 4), true, 3 * SECOND);
@@ -101,6 +102,20 @@ class MeasurementTest {
         assertThat(report.peakLaggingGroupCount()).isEqualTo(200);
         assertThat(report.isolatedSite().failedCount()).isEqualTo(1);
         assertThat(recorder.drainTotals().total().failedCount()).isZero();
+    }
+
+    @Test
+    void reportsWriteThatIsolatedSiteAcknowledged() {
+        OutageObserver observer = new OutageObserver(4, "e", 1, recorder, findings);
+        recorder.setFilter(observer);
+        observer.observeSite(true, SECOND);
+        observer.confirmIsolation(SECOND);
+        recorder.recordSuccess(createArrival(SECOND - 1, 4, 4), true, 2 * SECOND);
+        recorder.recordSuccess(createArrival(SECOND + 1, 4, 4), true, 2 * SECOND);
+        observer.observeSite(false, 3 * SECOND);
+        recorder.recordSuccess(createArrival(SECOND + 1, 4, 4), true, 4 * SECOND);
+        assertThat(findings.createVerification().problems())
+                .containsExactly("site e: a write was acknowledged without a majority");
     }
 
     /** Adds one status a second, except where the CPU time is -1. */

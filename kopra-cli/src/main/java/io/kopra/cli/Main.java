@@ -5,10 +5,14 @@ import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
 import io.kopra.cli.command.BenchMergeCommand;
 import io.kopra.cli.command.CallCommand;
+import io.kopra.cli.command.CertCommand;
 import io.kopra.cli.command.ClusterCommand;
+import io.kopra.cli.command.DeadLetterCommand;
 import io.kopra.cli.command.DeleteCommand;
 import io.kopra.cli.command.DemoCommand;
+import io.kopra.cli.command.DeployCommand;
 import io.kopra.cli.command.GetCommand;
+import io.kopra.cli.command.GroupCommand;
 import io.kopra.cli.command.InitCommand;
 import io.kopra.cli.command.PutCommand;
 import io.kopra.cli.command.ScanCommand;
@@ -45,7 +49,11 @@ public final class Main {
             ScanCommand.class,
             WatchCommand.class,
             CallCommand.class,
+            GroupCommand.class,
+            DeadLetterCommand.class,
             StatusCommand.class,
+            DeployCommand.class,
+            CertCommand.class,
             StartCommand.class,
             InitCommand.class,
             BackupCommand.class,

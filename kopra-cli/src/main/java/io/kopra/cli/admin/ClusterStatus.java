@@ -34,6 +34,9 @@ public record ClusterStatus(
         List<SiteSummary> sites,
         List<NodeSummary> nodes) {
 
+    /** How long an operator waits for a node before it counts as down. */
+    public static final Duration DEFAULT_NODE_TIMEOUT = Duration.ofSeconds(2);
+
     public record SiteSummary(String name, boolean isWitnessOnly, int nodeCount, int liveNodeCount) {}
 
     /** Asks every member of {@code shardMap}, or of a newer map if one of them has it. */

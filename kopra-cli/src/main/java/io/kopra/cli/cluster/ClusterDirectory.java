@@ -2,11 +2,11 @@ package io.kopra.cli.cluster;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.kopra.cli.deploy.CertificateDirectory;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.cli.framework.Json;
 import io.kopra.cli.proxy.ProxyFiles;
 import io.kopra.client.ClientConfig;
-import io.kopra.client.config.TlsFiles;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
@@ -32,7 +32,6 @@ import java.util.Map;
  * </pre>
  */
 record ClusterDirectory(Path root) {
-    private static final String ADMIN_NAME = "admin";
     private static final List<String> SUBDIRECTORY_NAMES = List.of("config", "logs", "certificates", "run");
 
     /** The part of a node's memory for the store's caches and write buffers. */
@@ -86,7 +85,8 @@ record ClusterDirectory(Path root) {
 
     /** Refuses to create a cluster on top of files that it did not write. */
     void requireNoClusterFiles(Topology topology) {
-        List<Path> paths = new ArrayList<>(List.of(getClientConfigFile(), getCertificateDirectory()));
+        List<Path> paths =
+                new ArrayList<>(List.of(getClientConfigFile(), getCertificates().directory()));
         for (LocalNode node : topology.getSlots()) {
             paths.addAll(List.of(getDataDirectory(node.name()), getNodeConfigFile(node.name())));
         }
@@ -120,20 +120,7 @@ record ClusterDirectory(Path root) {
 
     /** Issues the certificates that are missing, and writes the configuration of every node and of the client. */
     void writeConfigs(ClusterState state) throws IOException {
-        Path certificates = getCertificateDirectory();
-        CertificateAuthority authority = hasCertificate(CertificateAuthority.AUTHORITY_NAME)
-                ? CertificateAuthority.load(certificates)
-                : CertificateAuthority.create(certificates, CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
-        if (!hasCertificate(ADMIN_NAME)) {
-            authority.issueAdminCertificate(ADMIN_NAME, CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
-        }
         for (LocalNode node : state.topology().getNodes()) {
-            if (!hasCertificate(node.name())) {
-                authority.issueNodeCertificate(
-                        node.name(),
-                        List.of(PortPlan.HOST, "localhost"),
-                        CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
-            }
             writeNodeConfig(state, node);
         }
         Map<String, Map<String, String>> dialAddresses = new LinkedHashMap<>();
@@ -144,7 +131,7 @@ record ClusterDirectory(Path root) {
     }
 
     /** Returns a configuration that bypasses the proxy, with the members of the first shard map as seeds. */
-    ClientConfig createDirectClientConfig(ClusterState state) {
+    ClientConfig createDirectClientConfig(ClusterState state) throws IOException {
         String site = state.topology().getSiteNames().getFirst();
         return createClientConfig(
                 state,
@@ -153,12 +140,14 @@ record ClusterDirectory(Path root) {
     }
 
     private ClientConfig createClientConfig(
-            ClusterState state, List<LocalNode> seedNodes, Map<String, Map<String, String>> dialAddresses) {
+            ClusterState state, List<LocalNode> seedNodes, Map<String, Map<String, String>> dialAddresses)
+            throws IOException {
         Map<String, List<String>> seeds = new LinkedHashMap<>();
         for (LocalNode node : seedNodes) {
             seeds.computeIfAbsent(node.site(), _ -> new ArrayList<>()).add(state.getAddress(node));
         }
-        return new ClientConfig(seedNodes.getFirst().site(), seeds, getTlsFiles(ADMIN_NAME), dialAddresses);
+        return new ClientConfig(
+                seedNodes.getFirst().site(), seeds, getCertificates().ensureAdminCertificate(), dialAddresses);
     }
 
     private void writeNodeConfig(ClusterState state, LocalNode node) throws IOException {
@@ -167,7 +156,7 @@ record ClusterDirectory(Path root) {
                 ? NodeConfig.load(file).toBuilder()
                 : NodeConfig.newBuilder(node.name(), state.getAddress(node), getDataDirectory(node.name()));
         long storageMemoryBytes = (long) (state.computeNodeJvm().memoryBytes() * STORAGE_MEMORY_FRACTION);
-        builder.setTls(getTlsFiles(node.name()))
+        builder.setTls(getCertificates().ensureNodeCertificate(node.name(), List.of(PortPlan.HOST, "localhost")))
                 .setListenAddress(state.ports().getListenAddress(state.topology(), node))
                 .setMetricsAddress(state.ports().getMetricsAddress(state.topology(), node))
                 .setDialAddresses(state.ports().createDialAddresses(state.topology(), node.site()))
@@ -178,15 +167,7 @@ record ClusterDirectory(Path root) {
                 .writeFile(file);
     }
 
-    private Path getCertificateDirectory() {
-        return root.resolve("certificates");
-    }
-
-    private TlsFiles getTlsFiles(String name) {
-        return CertificateAuthority.getTlsFiles(getCertificateDirectory(), name);
-    }
-
-    private boolean hasCertificate(String name) {
-        return Files.exists(getTlsFiles(name).key());
+    private CertificateDirectory getCertificates() {
+        return new CertificateDirectory(root.resolve("certificates"), CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
     }
 }

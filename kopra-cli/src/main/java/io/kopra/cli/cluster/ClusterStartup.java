@@ -29,7 +29,7 @@ final class ClusterStartup implements AutoCloseable {
     private final Duration timeout;
     private final long deadlineNanos;
 
-    ClusterStartup(ClusterDirectory directory, ClusterState state, Duration timeout) {
+    ClusterStartup(ClusterDirectory directory, ClusterState state, Duration timeout) throws IOException {
         this.directory = directory;
         this.state = state;
         this.timeout = timeout;

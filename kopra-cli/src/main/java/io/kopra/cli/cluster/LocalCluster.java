@@ -288,7 +288,7 @@ public final class LocalCluster {
                         getNodeConfigFile(node.name()).toString()));
     }
 
-    private ClusterStartup createStartup(ClusterState state) {
+    private ClusterStartup createStartup(ClusterState state) throws IOException {
         int nodeCount = state.topology().getNodes().size();
         return new ClusterStartup(
                 directory, state, BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodeCount)));

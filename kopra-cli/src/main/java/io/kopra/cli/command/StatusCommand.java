@@ -29,7 +29,7 @@ public final class StatusCommand implements KopraCommand {
             names = "--node-timeout",
             paramLabel = "SECONDS",
             description = "A node that does not answer in this time counts as down. Default: 2.")
-    Duration nodeTimeout = Duration.ofSeconds(2);
+    Duration nodeTimeout = ClusterStatus.DEFAULT_NODE_TIMEOUT;
 
     /** {@code secondsLeft} is null while the number of lagging groups does not fall. */
     record CatchUp(long groupsPerSecond, @Nullable Long secondsLeft) {}

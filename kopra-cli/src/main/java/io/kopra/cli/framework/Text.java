@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Formats text for a terminal, so that users' data cannot act as control characters. */
@@ -40,11 +41,12 @@ public final class Text {
         return escaped.toString();
     }
 
-    /** Aligns {@code rows} in columns below {@code header}. */
+    /** Aligns {@code rows} in columns below {@code header}. A null cell is a dash. */
     public static String formatTable(List<String> header, List<? extends List<?>> rows) {
         List<List<String>> lines = new ArrayList<>(List.of(header));
-        rows.forEach(row -> lines.add(
-                row.stream().map(cell -> escapeText(String.valueOf(cell))).toList()));
+        rows.forEach(row -> lines.add(row.stream()
+                .map(cell -> escapeText(Objects.toString(cell, "-")))
+                .toList()));
         int[] widths = new int[header.size()];
         for (List<String> line : lines) {
             for (int column = 0; column < line.size(); column++) {

@@ -1,0 +1,123 @@
+package io.kopra.cli.admin;
+
+import io.kopra.api.Shards;
+import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.framework.CommandException;
+import io.kopra.client.AdminClient;
+import io.kopra.client.AdminClient.NodeResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group, as its voters report it. The placement is that of the replica with the highest commit position.
+ *
+ * @param leaderSite null if no voter that answers leads the group; the next write elects one
+ * @param position the highest commit position
+ * @param problems why requests are slow or refused, if they are
+ */
+public record GroupDescription(
+        String groupId,
+        int shard,
+        long position,
+        String homeSite,
+        List<String> fullSites,
+        List<String> readerSites,
+        @Nullable String leaderSite,
+        List<String> problems,
+        List<Replica> replicas) {
+
+    /**
+     * One voter.
+     *
+     * @param role {@code leader}, {@code full}, {@code witness} or {@code unreachable}
+     * @param checksum of the rows at {@code commitPosition}, if requested
+     */
+    public record Replica(
+            String site,
+            String node,
+            String role,
+            @Nullable Long commitPosition,
+            @Nullable Long lastPosition,
+            @Nullable Long stablePosition,
+            long waitingRequestCount,
+            long outboxMessageCount,
+            @Nullable String checksum) {}
+
+    public static GroupDescription fetchDescription(
+            AdminClient admin, ShardMap shardMap, DescribeReplicaRequest request, Duration nodeTimeout) {
+        int shard = Shards.computeShard(request.getGroupId(), shardMap.getShardsCount());
+        List<Member> voters = shardMap.getMembersList().stream()
+                .filter(member -> shardMap.getShards(shard).getMemberIdsList().contains(member.getMemberId()))
+                .sorted(Comparator.comparingInt(Member::getSite))
+                .toList();
+        List<NodeResult<ReplicaStatus>> results =
+                admin.callMembers(voters, address -> admin.describeReplica(address, request, nodeTimeout));
+        List<ReplicaStatus> statuses =
+                results.stream().map(NodeResult::value).filter(Objects::nonNull).toList();
+        ReplicaStatus latest = statuses.stream()
+                .max(Comparator.comparingLong(ReplicaStatus::getCommitPosition)
+                        .thenComparing(ReplicaStatus::getIsLeader))
+                .orElseThrow(() -> new CommandException(
+                        "UNAVAILABLE",
+                        "No voter of the group answered. " + results.getFirst().failure()));
+        List<String> problems = new ArrayList<>();
+        if (statuses.size() <= voters.size() / 2) {
+            problems.add("Only %d of %d voters answer, which is no majority".formatted(statuses.size(), voters.size()));
+        }
+        List<Replica> replicas = new ArrayList<>();
+        for (NodeResult<ReplicaStatus> result : results) {
+            String nodeName = result.member().getNodeName();
+            List<String> nodeProblems = result.value() == null
+                    ? List.of(String.valueOf(result.failure()))
+                    : result.value().getProblemsList();
+            nodeProblems.forEach(problem -> problems.add(nodeName + ": " + problem));
+            replicas.add(describeReplica(
+                    shardMap.getSites(result.member().getSite()).getName(),
+                    nodeName,
+                    result.value(),
+                    request.getIncludesChecksum()));
+        }
+        // A deposed leader that is cut off still believes that it leads, so prefer the one that has committed most.
+        String leaderSite = statuses.stream()
+                .filter(ReplicaStatus::getIsLeader)
+                .max(Comparator.comparingLong(ReplicaStatus::getCommitPosition))
+                .map(ReplicaStatus::getLeaderSite)
+                .orElse(null);
+        return new GroupDescription(
+                request.getGroupId(),
+                shard,
+                latest.getCommitPosition(),
+                latest.getHomeSite(),
+                latest.getFullSitesList(),
+                latest.getReaderSitesList(),
+                leaderSite,
+                problems,
+                replicas);
+    }
+
+    private static Replica describeReplica(
+            String site, String nodeName, @Nullable ReplicaStatus status, boolean includesChecksum) {
+        if (status == null) {
+            return new Replica(site, nodeName, "unreachable", null, null, null, 0, 0, null);
+        }
+        String followerRole = status.getHasRows() ? "full" : "witness";
+        return new Replica(
+                site,
+                nodeName,
+                status.getIsLeader() ? "leader" : followerRole,
+                status.getCommitPosition(),
+                status.getLastPosition(),
+                status.getStablePosition(),
+                status.getWaitingRequestCount(),
+                status.getOutboxMessageCount(),
+                includesChecksum && status.getHasRows() ? HexFormat.of().toHexDigits(status.getChecksum()) : null);
+    }
+}

@@ -1,0 +1,82 @@
+package io.kopra.cli.command;
+
+import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.ClusterStatus;
+import io.kopra.cli.admin.GroupDescription;
+import io.kopra.cli.admin.ShardMapReader;
+import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.KopraCommand;
+import io.kopra.cli.framework.Terminal;
+import io.kopra.cli.framework.Text;
+import io.kopra.client.AdminClient;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "describe", description = "Show a group's placement, leader and positions, and why it is slow.")
+final class GroupDescribeCommand implements KopraCommand {
+    @Mixin
+    ConnectionOptions connection = new ConnectionOptions();
+
+    @Parameters(paramLabel = "GROUP")
+    String groupId = "";
+
+    @Option(names = "--checksum", description = "Have each full replica checksum its rows, within --timeout.")
+    boolean includesChecksum;
+
+    @Override
+    public CommandResult runCommand(Terminal terminal) throws InterruptedException {
+        DescribeReplicaRequest request = DescribeReplicaRequest.newBuilder()
+                .setGroupId(groupId)
+                .setIncludesChecksum(includesChecksum)
+                .build();
+        try (AdminClient admin = connection.openAdminClient()) {
+            ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
+            GroupDescription group = GroupDescription.fetchDescription(
+                    admin,
+                    shardMap,
+                    request,
+                    includesChecksum ? connection.getTimeout() : ClusterStatus.DEFAULT_NODE_TIMEOUT);
+            return CommandResult.createSuccess(group, formatDescription(group));
+        }
+    }
+
+    private static String formatDescription(GroupDescription group) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Group %s, shard %d, position %d"
+                .formatted(Text.escapeText(group.groupId()), group.shard(), group.position()));
+        lines.add(
+                group.position() == 0
+                        ? "Nothing has been committed to it."
+                        : "Home: %s   Leader: %s   Full replicas: %s   Readers: %s"
+                                .formatted(
+                                        group.homeSite(),
+                                                Objects.requireNonNullElse(
+                                                        group.leaderSite(), "none until the next write"),
+                                        String.join(",", group.fullSites()), String.join(",", group.readerSites())));
+        lines.add("");
+        lines.add(Text.formatTable(
+                List.of("SITE", "NODE", "ROLE", "COMMITTED", "ACCEPTED", "STABLE", "WAITING", "OUTBOX", "CHECKSUM"),
+                group.replicas().stream()
+                        .map(replica -> Arrays.<@Nullable Object>asList(
+                                replica.site(),
+                                replica.node(),
+                                replica.role(),
+                                replica.commitPosition(),
+                                replica.lastPosition(),
+                                replica.stablePosition(),
+                                replica.waitingRequestCount(),
+                                replica.outboxMessageCount(),
+                                replica.checksum()))
+                        .toList()));
+        group.problems().forEach(problem -> lines.add("Problem: " + Text.escapeText(problem)));
+        return String.join("\n", lines);
+    }
+}

@@ -1,0 +1,95 @@
+package io.kopra.cli.deploy;
+
+import com.google.common.net.InetAddresses;
+import io.kopra.cli.framework.CommandException;
+import io.kopra.client.ClientConfig;
+import io.kopra.client.config.Addresses;
+import io.kopra.client.config.TlsFiles;
+import io.kopra.server.config.NodeConfig;
+import io.kopra.server.security.CertificateAuthority;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rendered files of a deployment.
+ *
+ * <pre>
+ * certificates/   the CA and all that it has issued; stays with the operator
+ * client.yaml     with an admin certificate, and every node as a seed
+ * nodes/a1/       node.yaml, ca.crt, node.crt and node.key, for the host of a1
+ * </pre>
+ */
+public record Deployment(Path root) {
+    public Path getClientConfigFile() {
+        return root.resolve("client.yaml");
+    }
+
+    public Path getNodeDirectory(String nodeName) {
+        return root.resolve("nodes", nodeName);
+    }
+
+    /** Keeps an existing node's configuration, and copies its certificate again, which may have been renewed. */
+    public void renderFiles(HostsFile hosts) throws IOException {
+        hosts.nodes().forEach(this::requireUnchangedAddress);
+        Files.createDirectories(
+                root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        var certificates =
+                new CertificateDirectory(root.resolve("certificates"), CertificateAuthority.DEFAULT_VALIDITY);
+        Map<String, List<String>> seeds = new LinkedHashMap<>();
+        for (HostsFile.Node node : hosts.nodes()) {
+            renderNode(node, hosts.dataDirectory().resolve(node.name()), certificates);
+            seeds.computeIfAbsent(node.site(), _ -> new ArrayList<>()).add(node.address());
+        }
+        new ClientConfig(hosts.nodes().getFirst().site(), seeds, certificates.ensureAdminCertificate(), Map.of())
+                .writeFile(getClientConfigFile());
+    }
+
+    private void renderNode(HostsFile.Node node, Path dataDirectory, CertificateDirectory certificates)
+            throws IOException {
+        InetSocketAddress address = Addresses.parseAddress(node.address());
+        String host = address.getHostString();
+        Path directory = Files.createDirectories(getNodeDirectory(node.name()));
+        TlsFiles issued = certificates.ensureNodeCertificate(node.name(), List.of(host));
+        TlsFiles tls = new TlsFiles(
+                copyFile(issued.ca(), directory.resolve("ca.crt")),
+                copyFile(issued.certificate(), directory.resolve("node.crt")),
+                copyFile(issued.key(), directory.resolve("node.key")));
+        if (!Files.exists(getNodeConfigFile(node))) {
+            boolean isLoopback = host.equals("localhost")
+                    || (InetAddresses.isInetAddress(host)
+                            && InetAddresses.forString(host).isLoopbackAddress());
+            NodeConfig.newBuilder(node.name(), node.address(), dataDirectory)
+                    .setListenAddress(isLoopback ? node.address() : "0.0.0.0:" + address.getPort())
+                    .setTls(tls)
+                    .build()
+                    .writeFile(getNodeConfigFile(node));
+        }
+    }
+
+    private void requireUnchangedAddress(HostsFile.Node node) {
+        Path file = getNodeConfigFile(node);
+        String address = Files.exists(file) ? NodeConfig.load(file).network().address() : node.address();
+        if (!address.equals(node.address())) {
+            throw new CommandException(
+                    "CLUSTER_MISMATCH",
+                    "%s has the address %s; give the node at %s a new name".formatted(file, address, node.address()));
+        }
+    }
+
+    private Path getNodeConfigFile(HostsFile.Node node) {
+        return getNodeDirectory(node.name()).resolve("node.yaml");
+    }
+
+    /** The copy keeps the permissions, so a key stays private. */
+    private static Path copyFile(Path source, Path target) throws IOException {
+        return Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+    }
+}

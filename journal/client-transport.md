@@ -44,9 +44,13 @@ These options were compared by reasoning, not measured.
 
 ## Refused instead of unknown
 
-Three rules keep a write without a majority from ending as unknown.
+Four rules keep a write without a majority from ending as unknown.
 
 - A request stays in the client until its stream is established, so a dead node proves "not sent".
+- After a node has failed a request, the client probes its idle connections to the other sites before it uses them. The
+  first version did not. On a local five-site cluster with the client's site cut off, it took `NO_MAJORITY` from its own
+  node, wrote the commit into a dead connection and had to report unknown; the commit then applied after the heal. The
+  probe costs one round trip, on failover only.
 - The last attempt before the deadline gets at least 1 s at the node. Stopping retries 1 s early would do the same, but
   wastes most of a short timeout. The call can therefore return up to 1.6 s late.
 - The reported error is the most informative one, not the last: `NO_MAJORITY` outranks a refused connection.

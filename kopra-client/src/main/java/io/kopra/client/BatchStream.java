@@ -64,6 +64,7 @@ final class BatchStream {
     private long earliestResponseDueNanos = System.nanoTime();
     private boolean isFlushScheduled;
     private boolean isConnected;
+    private boolean isHoldingRequests;
     private boolean isClosed;
     private volatile boolean hasReceivedBytes;
 
@@ -90,6 +91,10 @@ final class BatchStream {
 
     boolean isConnected() {
         return isConnected;
+    }
+
+    boolean isHoldingRequests() {
+        return isHoldingRequests;
     }
 
     boolean hasOperations() {
@@ -122,6 +127,12 @@ final class BatchStream {
 
     void sendProbe() {
         call.sendMessage(RequestBatch.getDefaultInstance());
+    }
+
+    /** Sends a probe, and no request until the node has answered. */
+    void holdRequestsUntilAnswer() {
+        isHoldingRequests = true;
+        sendProbe();
     }
 
     /** Ends the queued operations past their deadline, and the sent ones whose response is overdue. */
@@ -183,7 +194,7 @@ final class BatchStream {
     }
 
     private void flushOperations() {
-        while (!unsentOperations.isEmpty() && call.isReady()) {
+        while (!unsentOperations.isEmpty() && !isHoldingRequests && call.isReady()) {
             long nowNanos = System.nanoTime();
             RequestBatch.Builder batch = RequestBatch.newBuilder();
             int byteCount = 0;
@@ -268,6 +279,10 @@ final class BatchStream {
             listener.handleBatch(BatchStream.this, batch.getShardMapVersion());
             for (Response response : batch.getResponsesList()) {
                 endCopy(response.getRequestId(), retryState -> retryState.handleResponse(response));
+            }
+            if (isHoldingRequests) {
+                isHoldingRequests = false;
+                flushOperations();
             }
         }
 

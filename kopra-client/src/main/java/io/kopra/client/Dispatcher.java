@@ -166,6 +166,10 @@ final class Dispatcher implements NodeEndpoint.Listener {
         // Connecting to all at once measures their distance, finds the dead ones in parallel, and notices a recovery.
         List<NodeEndpoint> endpoints = route.sortByPreference();
         endpoints.forEach(NodeEndpoint::connectIfDue);
+        if (!operation.failedEndpoints.isEmpty()) {
+            // A partition may have cut the idle connections too, and a commit written to one would be undecided.
+            endpoints.forEach(NodeEndpoint::verifyConnection);
+        }
         for (NodeEndpoint endpoint : endpoints) {
             if (sendIfUsable(endpoint, operation)) {
                 return;

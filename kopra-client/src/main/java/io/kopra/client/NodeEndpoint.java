@@ -41,6 +41,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private int bulkIdleTickCount;
     private boolean hasAnswered;
     private long connectedNanos;
+    private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
 
     NodeEndpoint(String address, ChannelFactory channels, ClientOptions options, Listener listener) {
@@ -65,6 +66,17 @@ final class NodeEndpoint implements BatchStream.Listener {
     void connectIfDue() {
         if (mainStream == null && System.nanoTime() - reconnectNanos >= 0) {
             getMainStream();
+        }
+    }
+
+    /** Holds requests until the node answers a probe, unless it has answered something recently. */
+    void verifyConnection() {
+        if (mainStream != null
+                && hasAnswered
+                && !mainStream.isHoldingRequests()
+                && System.nanoTime() - lastAnswerNanos > TimeUnit.MILLISECONDS.toNanos(PROBE_TICKS * TICK_MILLIS)) {
+            mainStream.holdRequestsUntilAnswer();
+            scheduleTick();
         }
     }
 
@@ -101,9 +113,10 @@ final class NodeEndpoint implements BatchStream.Listener {
     public void handleBatch(BatchStream stream, long shardMapVersion) {
         if (stream.equals(mainStream)) {
             suspicionCause = null;
+            lastAnswerNanos = System.nanoTime();
             if (!hasAnswered) {
                 hasAnswered = true;
-                roundTripNanos = Math.min(roundTripNanos, System.nanoTime() - connectedNanos);
+                roundTripNanos = Math.min(roundTripNanos, lastAnswerNanos - connectedNanos);
             }
             listener.handleShardMapVersion(stream.getChannel(), shardMapVersion);
         }
@@ -184,7 +197,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     }
 
     private boolean isAwaitingNode(BatchStream stream) {
-        return !hasAnswered || stream.hasOperations() || bulkStream != null;
+        return !hasAnswered || stream.isHoldingRequests() || stream.hasOperations() || bulkStream != null;
     }
 
     private void checkSilence(BatchStream stream) {

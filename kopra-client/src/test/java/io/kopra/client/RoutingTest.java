@@ -92,6 +92,18 @@ class RoutingTest extends FakeClusterFixture {
     }
 
     @Test
+    void refusesWithNoMajorityWhenIdleConnectionsToOtherSitesAreCut() throws InterruptedException {
+        home.handler = request -> createError(ErrorCode.NO_MAJORITY);
+        commitEmptyWrite(TIMEOUT).requireCommitted();
+        nodes.subList(1, 3).forEach(node -> node.isSilent = true);
+        Thread.sleep(500); // Longer than a connection counts as recently heard.
+
+        Refused refused = (Refused) commitEmptyWrite(Duration.ofSeconds(2));
+        assertThat(refused.error().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+        assertThat(group.getPosition()).isEqualTo(1);
+    }
+
+    @Test
     void namesTheNodeWhenNoneIsReachable() {
         nodes.forEach(FakeNode::close);
         assertThatThrownBy(() -> client.getValue(GROUP, KEY, ReadMode.CURRENT, Duration.ofSeconds(1)))

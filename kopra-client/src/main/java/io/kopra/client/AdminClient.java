@@ -146,13 +146,14 @@ public final class AdminClient implements AutoCloseable {
         return channel;
     }
 
-    private static KopraException convertStatus(String address, Status status) {
+    private KopraException convertStatus(String address, Status status) {
         ErrorCode code = switch (status.getCode()) {
             case PERMISSION_DENIED, UNAUTHENTICATED -> ErrorCode.PERMISSION_DENIED;
             case INVALID_ARGUMENT, FAILED_PRECONDITION, ALREADY_EXISTS -> ErrorCode.INVALID_REQUEST;
             default -> ErrorCode.UNAVAILABLE;
         };
-        return new KopraException(code, "Node " + address + ": " + BatchStream.describeStatus(status));
+        return new KopraException(
+                code, channelFactory.describeNode(address) + ": " + BatchStream.describeStatus(status));
     }
 
     private static Throwable unwrapFailure(Throwable failure) {

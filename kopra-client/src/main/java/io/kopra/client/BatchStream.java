@@ -51,7 +51,7 @@ final class BatchStream {
     /** How long after a request's timeout the node's response may still arrive. */
     private static final long RESPONSE_GRACE_MILLIS = 500;
 
-    private final String address;
+    private final String nodeDescription;
     private final ManagedChannel channel;
     private final EventLoop eventLoop;
     private final FlushPacer pacer;
@@ -68,8 +68,9 @@ final class BatchStream {
     private boolean isClosed;
     private volatile boolean hasReceivedBytes;
 
-    BatchStream(String address, ManagedChannel channel, EventLoop eventLoop, FlushPacer pacer, Listener listener) {
-        this.address = address;
+    BatchStream(
+            String nodeDescription, ManagedChannel channel, EventLoop eventLoop, FlushPacer pacer, Listener listener) {
+        this.nodeDescription = nodeDescription;
         this.channel = channel;
         this.eventLoop = eventLoop;
         this.pacer = pacer;
@@ -178,7 +179,7 @@ final class BatchStream {
     }
 
     String describeFailure(String cause) {
-        return "Node " + address + ": " + cause;
+        return nodeDescription + ": " + cause;
     }
 
     static String describeStatus(Status status) {

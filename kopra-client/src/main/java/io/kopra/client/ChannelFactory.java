@@ -36,6 +36,11 @@ final class ChannelFactory {
         return eventLoops.next();
     }
 
+    /** Names plaintext, because a node that expects TLS closes such a connection without a reason. */
+    String describeNode(String nodeAddress) {
+        return "Node " + nodeAddress + (config.tls() == null ? " (connecting without TLS)" : "");
+    }
+
     /** A new channel uses renewed TLS files. Calls must not be concurrent. */
     ManagedChannel createChannel(String nodeAddress) {
         try {

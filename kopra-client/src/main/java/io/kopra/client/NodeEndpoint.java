@@ -154,7 +154,8 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private BatchStream openStream() {
         FlushPacer pacer = new FlushPacer(options.batchInterval().toNanos(), System.nanoTime());
-        return new BatchStream(address, channels.createChannel(address), channels.getEventLoop(), pacer, this);
+        return new BatchStream(
+                channels.describeNode(address), channels.createChannel(address), channels.getEventLoop(), pacer, this);
     }
 
     private void closeBulkStream(String cause) {

@@ -16,12 +16,10 @@ import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Describes a running node and its replicas to an operator. */
 final class Inspector {
@@ -45,6 +43,7 @@ final class Inspector {
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         context.runtime().environment().clock().getWallMillis()))
+                .addAllDivergences(roles.scrubber.getDivergences())
                 .setIsWalStalled(context.batches().isStalled())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
@@ -87,8 +86,8 @@ final class Inspector {
         Placement placement = replica.getState().getPlacement();
         Mark mark = replica.getMark();
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
-                .addAllFullSites(listSiteNames(Placements.getRowSites(placement)))
-                .addAllReaderSites(listSiteNames(placement.getReaderSites()))
+                .addAllFullSites(topology.listSiteNames(Placements.getRowSites(placement)))
+                .addAllReaderSites(topology.listSiteNames(placement.getReaderSites()))
                 .setIsLeader(context.isLeading(replica))
                 .setHasRows(replica.hasRows())
                 .setLastPosition(replica.getLastPosition())
@@ -118,7 +117,7 @@ final class Inspector {
         int liveSites = voters.getLiveSites();
         if (!voters.hasLiveMajority()) {
             problems.add("Writes and current reads are refused: only sites %s are reachable"
-                    .formatted(listSiteNames(liveSites)));
+                    .formatted(topology.listSiteNames(liveSites)));
         } else if (!roles.leases.hasMajorityGrant(voters)) {
             problems.add("Current reads need a round trip: this node lacks leases from a majority");
         } else if (!voters.hasWritableMajority(context.isDiskFull())) {
@@ -126,7 +125,7 @@ final class Inspector {
         }
         if ((placement.getReaderSites() & ~liveSites) != 0) {
             problems.add("The next write may wait for the leases of unreachable readers "
-                    + listSiteNames(placement.getReaderSites() & ~liveSites));
+                    + topology.listSiteNames(placement.getReaderSites() & ~liveSites));
         }
         if (context.isLeading(replica)
                 && placement.getHomeSite() != context.getSite()
@@ -147,13 +146,6 @@ final class Inspector {
             problems.add("This node's disk is not keeping up");
         }
         return problems;
-    }
-
-    private List<String> listSiteNames(int sites) {
-        return IntStream.range(0, topology.getSiteCount())
-                .filter(site -> SiteSets.contains(sites, site))
-                .mapToObj(topology::getSiteName)
-                .toList();
     }
 
     /** Lists the groups that have an entry and are in a shard of this node. */

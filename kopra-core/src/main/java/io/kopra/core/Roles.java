@@ -30,6 +30,7 @@ import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.routing.Router;
+import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.PlacementPolicy;
@@ -47,6 +48,7 @@ final class Roles {
     final Router router;
     final WritePipeline writes;
     final BackgroundRepair backgroundRepair;
+    final Scrubber scrubber;
     final OutboxDispatcher outboxes;
 
     private final Retention retention;
@@ -91,6 +93,7 @@ final class Roles {
         backgroundRepair = new BackgroundRepair(context, repairer, snapshotReceiver, retention, this::advanceOutbox);
         recovered.dirtyReplicas().forEach(overdueCheck::scheduleCheck);
 
+        scrubber = new Scrubber(context);
         forwarder = new Forwarder(context);
         currentReads = new CurrentReads(context, leases, replicator, repairer);
         placementPolicy = new PlacementPolicy(context);
@@ -142,6 +145,7 @@ final class Roles {
             case POSITION_REPLY -> currentReads.handleReply(replica, voters, site, message.getPositionReply());
             case SNAPSHOT_REQUEST -> snapshotSender.handleRequest(replica, site, message.getSnapshotRequest());
             case SNAPSHOT_CHUNK -> snapshotReceiver.handleChunk(replica, site, message.getSnapshotChunk());
+            case SCRUB -> scrubber.handleMessage(replica, site, message.getScrub());
             case KIND_NOT_SET -> {}
         }
     }
@@ -184,6 +188,7 @@ final class Roles {
         snapshotReceiver.retryTransfers();
         overdueCheck.runDueChecks();
         backgroundRepair.resumeWork();
+        scrubber.runTick();
         router.getLoadSampler().rotateWindowIfDue(context.getNowNanos());
     }
 }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's view of the shard map. */
@@ -86,6 +87,13 @@ public final class Topology {
 
     public String getSiteName(int siteIndex) {
         return shardMap.getSites(siteIndex).getName();
+    }
+
+    public List<String> listSiteNames(int sites) {
+        return IntStream.range(0, getSiteCount())
+                .filter(index -> SiteSets.contains(sites, index))
+                .mapToObj(this::getSiteName)
+                .toList();
     }
 
     /** Returns the sites that may hold rows. */

@@ -24,6 +24,7 @@ final class MemberMonitor {
     private static final class MemberView {
         MemberReport report = MemberReport.getDefaultInstance();
         long liveUntilNanos;
+        long lastProbeNanos;
 
         /** When the first unanswered probe was sent, or {@link Long#MAX_VALUE}. */
         long silentSinceNanos = Long.MAX_VALUE;
@@ -34,7 +35,6 @@ final class MemberMonitor {
     private final NodeContext context;
     private final Membership.Sender sender;
     private final Map<Integer, MemberView> views = new HashMap<>();
-    private long lastProbeNanos;
 
     MemberMonitor(NodeContext context, Membership.Sender sender) {
         this.context = context;
@@ -46,26 +46,27 @@ final class MemberMonitor {
         views.clear();
     }
 
-    /** Probes every member if that is due, and returns whether it did. */
+    /** Sends the probes that are due, and returns whether there were any. A silent member is probed often. */
     boolean tryProbeMembers(boolean isSettled) {
         long nowNanos = context.getNowNanos();
         long retryNanos = context.getIntervals().getRetryNanos();
         long idleNanos = Math.min(IDLE_PROBE_LEASES * context.getIntervals().leaseNanos(), getReplacementNanos() / 4);
-        boolean hasApplicant = views.values().stream().anyMatch(view -> view.admissionToken != 0);
-        if (!views.isEmpty() && nowNanos - lastProbeNanos < (isSettled && !hasApplicant ? idleNanos : retryNanos)) {
-            return false;
-        }
-        lastProbeNanos = nowNanos;
         views.keySet().removeIf(memberId -> context.topology().findMember(memberId) == null);
+        boolean hasProbed = false;
         for (Member member : context.topology().getShardMap().getMembersList()) {
             MemberView view = getView(member.getMemberId());
-            view.silentSinceNanos = Math.min(view.silentSinceNanos, nowNanos);
-            sender.sendMessage(
-                    member.getMemberId(),
-                    Lane.CONTROL,
-                    MembershipMessage.newBuilder().setMemberProbe(MemberProbe.getDefaultInstance()));
+            boolean isUrgent = !isSettled || view.silentSinceNanos != Long.MAX_VALUE;
+            if (view.lastProbeNanos == 0 || nowNanos - view.lastProbeNanos >= (isUrgent ? retryNanos : idleNanos)) {
+                hasProbed = true;
+                view.lastProbeNanos = nowNanos;
+                view.silentSinceNanos = Math.min(view.silentSinceNanos, nowNanos);
+                sender.sendMessage(
+                        member.getMemberId(),
+                        Lane.CONTROL,
+                        MembershipMessage.newBuilder().setMemberProbe(MemberProbe.getDefaultInstance()));
+            }
         }
-        return true;
+        return hasProbed;
     }
 
     void handleReport(int memberId, MemberReport report) {
@@ -89,13 +90,12 @@ final class MemberMonitor {
         Observations observations =
                 new Observations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
         views.forEach((memberId, view) -> {
-            // The latest probe is still under way, so only the time up to it counts as silence.
-            long silentNanos = lastProbeNanos - view.silentSinceNanos;
+            long silentNanos = nowNanos - view.silentSinceNanos;
             if (view.admissionToken != 0) {
                 observations.admissionTokens().put(memberId, view.admissionToken);
             } else if (nowNanos < view.liveUntilNanos) {
                 observations.liveReports().put(memberId, view.report);
-            } else if (view.silentSinceNanos < lastProbeNanos && silentNanos >= downNanos) {
+            } else if (silentNanos >= downNanos) {
                 observations.downIds().add(memberId);
                 if (silentNanos >= getReplacementNanos()) {
                     observations.deadIds().add(memberId);

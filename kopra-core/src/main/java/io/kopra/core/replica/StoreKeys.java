@@ -51,6 +51,11 @@ public final class StoreKeys {
         return wrapKey(ByteBuffer.allocate(2).putShort((short) shard));
     }
 
+    /** Returns the lowest key of the groups in {@code shard} whose hash, unsigned, is at least {@code hash}. */
+    public static ByteString createHashKey(int shard, int hash) {
+        return wrapKey(ByteBuffer.allocate(6).putShort((short) shard).putInt(hash));
+    }
+
     /** Returns the shard of a key in HEADERS, ROWS or ENTRIES. */
     public static int parseShard(ByteString key) {
         return Short.toUnsignedInt(key.asReadOnlyByteBuffer().getShort());

@@ -29,6 +29,8 @@ public final class EventCounts {
         COPIED_BYTES,
         EMPTIED_GROUPS,
         DROPPED_SHARDS,
+        SCRUBBED_GROUPS,
+        DIVERGED_GROUPS,
         LOADED_REPLICAS,
         WRITTEN_HEADERS,
         WAL_BATCHES,

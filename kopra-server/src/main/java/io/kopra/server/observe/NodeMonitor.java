@@ -1,8 +1,10 @@
 package io.kopra.server.observe;
 
+import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
+import com.google.protobuf.TextFormat;
 import java.time.Duration;
 import java.util.logging.Logger;
 
@@ -42,6 +44,11 @@ public final class NodeMonitor {
     public void publishStatus(NodeStatus newStatus) {
         if (newStatus.getState() != status.getState() && newStatus.getState() != NodeState.NODE_STATE_UNSPECIFIED) {
             LOGGER.info("The node is " + newStatus.getState() + ": memberId=" + newStatus.getMemberId());
+        }
+        for (Divergence divergence : newStatus.getDivergencesList()) {
+            if (!status.getDivergencesList().contains(divergence)) {
+                LOGGER.severe("The full replicas of a group differ: " + TextFormat.printer().emittingSingleLine(true).printToString(divergence).strip());
+            }
         }
         publishedNanos = System.nanoTime();
         status = newStatus;

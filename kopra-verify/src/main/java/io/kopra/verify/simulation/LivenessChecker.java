@@ -4,6 +4,7 @@ import static io.kopra.verify.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Query;
@@ -12,6 +13,7 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
@@ -52,7 +54,7 @@ final class LivenessChecker {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
-                if (frame.getGroupMessagesCount() > 0) {
+                if (!frame.getGroupMessagesList().stream().allMatch(GroupMessage::hasScrub)) {
                     lastGroupMessageNanos = scheduler.getNowNanos();
                     lastGroupMessageGroupId = frame.getGroupMessages(0).getGroupId();
                 }
@@ -143,7 +145,8 @@ final class LivenessChecker {
 
     /** Returns what shows that repair is not over, or null. */
     private @Nullable String findActivity() {
-        for (Machine machine : cluster.getMachines()) {
+        for (Member member : cluster.getMembership().getLatestMap().getMembersList()) {
+            Machine machine = cluster.getMachine(member);
             NodeStatus status = machine.getStatus();
             if (status == null || status.getState() != NodeState.RUNNING) {
                 return machine + " is not running";

@@ -3,6 +3,7 @@ package io.kopra.verify.simulation;
 import com.google.common.base.Throwables;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
+import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.SeededRandom;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import io.kopra.verify.simulation.cluster.Violation;
@@ -71,6 +72,7 @@ final class Simulation {
         cluster.getScheduler().runFor(durationNanos);
         workload.stopOperations();
         faults.endFaults();
+        awaitSettledMembers();
 
         // These requests repair every group, so the other runs leave all that the faults did to the background work.
         if (random.nextBoolean()) {
@@ -79,11 +81,24 @@ final class Simulation {
             healthySites.removeAll(faults.failMinority());
             liveness.checkProgress(workload.getGroupIds(), healthySites, random);
             faults.endFaults();
+            awaitSettledMembers();
         }
         observer.onNotice("convergence phase");
         liveness.checkConvergence(workload.getGroupIds());
         observer.onNotice("audit phase");
         liveness.auditRows(workload.getGroupIds());
+        for (Machine machine : cluster.getMachines()) {
+            long divergedCount = machine.sumCounters().getOrDefault("diverged_groups", 0L);
+            Violation.requireTrue(
+                    divergedCount == 0, "replica checksum", "The scrubber of %s found a difference", machine);
+        }
+    }
+
+    private void awaitSettledMembers() {
+        if (faults.mayHaveChangedMembers()) {
+            cluster.getObserver().onNotice("membership phase");
+            new MembershipChecker(cluster).awaitSettledMap();
+        }
     }
 
     private SimulationReport.Failure describeFailure(String check, String message) {

@@ -127,6 +127,10 @@ public final class StartupCheck {
         storedShards = shardMap.getShardsList().stream()
                 .filter(shard -> ShardRecords.isStoredBy(shard, nodeRecord.getSite(), nodeRecord.getMemberId()))
                 .collect(Collectors.toSet());
+        if (storedShards.isEmpty()) {
+            // The disk may be from before this member got its shards, which only a newer map can show.
+            storedShards = Set.of(ShardRecords.getSystemShard(shardMap));
+        }
         reportLossIfAny(Runs.findRemoval(shardMap, nodeRecord.getMemberId()));
     }
 

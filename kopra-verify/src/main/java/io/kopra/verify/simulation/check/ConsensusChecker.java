@@ -3,6 +3,8 @@ package io.kopra.verify.simulation.check;
 import static io.kopra.verify.simulation.cluster.Violation.requireTrue;
 import static java.util.Objects.requireNonNull;
 
+import io.kopra.api.proto.Shard;
+import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.Accepted;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
@@ -11,7 +13,6 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Placement;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,31 +34,29 @@ final class ConsensusChecker {
 
     private record ChosenEntry(Entry entry, Ballot ballot) {}
 
-    /** The entries of one ballot, and by site the highest position that was ever accepted in it. */
+    /** The entries of one ballot, and by member and epoch the highest position that was accepted in it. */
     private static final class BallotVotes {
         final Map<Long, Entry> entries = new HashMap<>();
-        final long[] positions;
+        final Map<Integer, Map<Long, Long>> positions = new HashMap<>();
 
-        BallotVotes(int siteCount) {
-            positions = new long[siteCount];
+        long getPosition(int memberId) {
+            return positions.getOrDefault(memberId, Map.of()).values().stream().reduce(0L, Math::max);
         }
     }
 
     private final String groupId;
-    private final List<VoterImage> voters = new ArrayList<>();
+    private final ShardEpochs epochs;
+    private final Map<Integer, VoterImage> voters = new HashMap<>();
     private final Map<Ballot, BallotVotes> votesByBallot = new TreeMap<>(BALLOT_ORDER);
     private final List<ChosenEntry> chosenEntries = new ArrayList<>();
     private final Consumer<Entry> onChosen;
     private long announcedPosition;
     private long stablePosition;
 
-    ConsensusChecker(String groupId, int siteCount, Consumer<Entry> onChosen) {
+    ConsensusChecker(String groupId, ShardEpochs epochs, Consumer<Entry> onChosen) {
         this.groupId = groupId;
+        this.epochs = epochs;
         this.onChosen = onChosen;
-        for (int site = 0; site < siteCount; site++) {
-            voters.add(
-                    new VoterImage("%s at site %s".formatted(groupId, ClusterSettings.Topology.formatSiteName(site))));
-        }
     }
 
     /** Returns the highest position that any node has shown to be committed. */
@@ -78,8 +77,8 @@ final class ConsensusChecker {
         announcedPosition = Math.max(announcedPosition, position);
     }
 
-    void checkDurableRecord(int site, GroupRecord record) {
-        VoterImage voter = voters.get(site);
+    void checkDurableRecord(int memberId, GroupRecord record) {
+        VoterImage voter = getVoter(memberId);
         voter.raisePromise(record.getPromisedBallot());
         voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
         if (record.hasSkip()) {
@@ -87,14 +86,17 @@ final class ConsensusChecker {
             voter.advanceCommitPosition(record.getSkip().getPosition());
         }
         voter.hasRows |= record.hasInstalledState();
-        record.getLearnedEntriesList().forEach(entry -> commitEntry(site, entry));
+        record.getLearnedEntriesList().forEach(entry -> commitEntry(memberId, entry));
         if (record.hasAccepted()) {
             voter.acceptEntries(record.getAccepted());
-            countVote(site, record.getAccepted().getFirstPosition());
+            countVote(memberId, record.getAccepted().getFirstPosition());
+        }
+        if (record.hasCopiedTail()) {
+            voter.replaceTail(record.getCopiedTail());
         }
         announcePosition(record.getCommitPosition(), voter.name);
         while (voter.commitPosition < record.getCommitPosition()) {
-            commitEntry(site, voter.tail.get(voter.commitPosition + 1));
+            commitEntry(memberId, voter.tail.get(voter.commitPosition + 1));
         }
         voter.raiseMark(record.getMark());
         stablePosition = Math.max(
@@ -104,8 +106,8 @@ final class ConsensusChecker {
     }
 
     /** Checks that a message promises nothing that its sender could forget. */
-    void checkSentMessage(int site, GroupMessage message) {
-        VoterImage voter = voters.get(site);
+    void checkSentMessage(int memberId, GroupMessage message) {
+        VoterImage voter = getVoter(memberId);
         switch (message.getKindCase()) {
             case PROMISE ->
                 requireTrue(
@@ -117,7 +119,7 @@ final class ConsensusChecker {
                         "%s promises round %d, which is not durable",
                         voter.name,
                         message.getPromise().getBallot().getRound());
-            case ACCEPTED -> checkReceipt(site, message.getAccepted());
+            case ACCEPTED -> checkReceipt(memberId, message.getAccepted());
             case ACCEPT -> announcePosition(message.getAccept().getCommitPosition(), voter.name);
             case COMMITTED -> announcePosition(message.getCommitted().getPosition(), voter.name);
             case LEARN -> announcePosition(message.getLearn().getCommitPosition(), voter.name);
@@ -125,12 +127,12 @@ final class ConsensusChecker {
         }
     }
 
-    private void checkReceipt(int site, Accepted receipt) {
-        VoterImage voter = voters.get(site);
+    private void checkReceipt(int memberId, Accepted receipt) {
+        VoterImage voter = getVoter(memberId);
         long position = receipt.getPosition();
         boolean isDurable = receipt.getIsMark()
                 ? voter.coversPosition(receipt.getBallot(), position)
-                : Math.max(getVotes(receipt.getBallot()).positions[site], voter.commitPosition) >= position;
+                : Math.max(getVotes(receipt.getBallot()).getPosition(memberId), voter.commitPosition) >= position;
         requireTrue(
                 isDurable,
                 "vote before sync",
@@ -141,8 +143,8 @@ final class ConsensusChecker {
                 receipt.getIsMark());
     }
 
-    private void commitEntry(int site, @Nullable Entry entry) {
-        VoterImage voter = voters.get(site);
+    private void commitEntry(int memberId, @Nullable Entry entry) {
+        VoterImage voter = getVoter(memberId);
         long position = voter.commitPosition + 1;
         announcePosition(position, voter.name);
         Entry chosenEntry = chosenEntries.get((int) position - 1).entry;
@@ -154,39 +156,43 @@ final class ConsensusChecker {
                 position);
         if (position == 1) {
             Placement placement = chosenEntry.getState().getPlacement();
-            voter.hasRows &= ((placement.getFullSites() | placement.getPromotedSites()) >> site & 1) != 0;
+            voter.hasRows &=
+                    ((placement.getFullSites() | placement.getPromotedSites()) >> epochs.getSite(memberId) & 1) != 0;
         }
         voter.advanceCommitPosition(position);
     }
 
-    private void countVote(int site, long firstPosition) {
-        VoterImage voter = voters.get(site);
+    private void countVote(int memberId, long firstPosition) {
+        VoterImage voter = getVoter(memberId);
+        long epoch = epochs.getVotingEpoch(memberId);
+        requireTrue(epoch != 0, "vote of a non-voter", "%s accepts entries, but is not a voter", voter.name);
         Ballot ballot = voter.acceptedBallot;
         BallotVotes votes = getVotes(ballot);
-        voter.tail.tailMap(Math.min(firstPosition, votes.positions[site] + 1)).forEach((position, entry) -> {
-            requireTrue(
-                    votes.entries.computeIfAbsent(position, _ -> entry).equals(entry),
-                    "agreement",
-                    "%s accepts a second entry for position %d in round %d",
-                    voter.name,
-                    position,
-                    ballot.getRound());
-            if (position <= chosenEntries.size()) {
-                ChosenEntry chosen = chosenEntries.get((int) (position - 1));
-                requireTrue(
-                        BALLOT_ORDER.compare(ballot, chosen.ballot) < 0 || chosen.entry.equals(entry),
-                        "agreement",
-                        "%s accepts in round %d another entry than round %d chose for position %d",
-                        voter.name,
-                        ballot.getRound(),
-                        chosen.ballot.getRound(),
-                        position);
-            }
-        });
-        votes.positions[site] = Math.max(votes.positions[site], voter.lastPosition);
-        long[] sortedPositions = votes.positions.clone();
-        Arrays.sort(sortedPositions);
-        for (long position = chosenEntries.size() + 1L; position <= sortedPositions[voters.size() / 2]; position++) {
+        voter.tail
+                .tailMap(Math.min(firstPosition, votes.getPosition(memberId) + 1))
+                .forEach((position, entry) -> {
+                    requireTrue(
+                            votes.entries.computeIfAbsent(position, _ -> entry).equals(entry),
+                            "agreement",
+                            "%s accepts a second entry for position %d in round %d",
+                            voter.name,
+                            position,
+                            ballot.getRound());
+                    if (position <= chosenEntries.size()) {
+                        ChosenEntry chosen = chosenEntries.get((int) (position - 1));
+                        requireTrue(
+                                BALLOT_ORDER.compare(ballot, chosen.ballot) < 0 || chosen.entry.equals(entry),
+                                "agreement",
+                                "%s accepts in round %d another entry than round %d chose for position %d",
+                                voter.name,
+                                ballot.getRound(),
+                                chosen.ballot.getRound(),
+                                position);
+                    }
+                });
+        votes.positions.computeIfAbsent(memberId, _ -> new HashMap<>()).merge(epoch, voter.lastPosition, Math::max);
+        long majorityPosition = epochs.computeMajorityPosition(votes.positions);
+        for (long position = chosenEntries.size() + 1L; position <= majorityPosition; position++) {
             Entry entry = requireNonNull(votes.entries.get(position));
             chosenEntries.add(new ChosenEntry(entry, ballot));
             onChosen.accept(entry);
@@ -196,11 +202,16 @@ final class ConsensusChecker {
     /** Entries through the stable position may be gone, so a majority must hold rows that include them. */
     private void checkRetention(VoterImage changedVoter) {
         int holderCount = 0;
-        for (VoterImage voter : voters) {
-            holderCount += stablePosition == 0 || (voter.hasRows && voter.commitPosition >= stablePosition) ? 1 : 0;
+        Shard record = epochs.getLatestRecord();
+        for (int site = 0; site < record.getMemberIdsCount(); site++) {
+            int memberId = ShardRecords.getSourceId(record, site);
+            // A lost disk is excused until its successor votes.
+            boolean isExcused = memberId == ShardRecords.NO_MEMBER && ShardRecords.findJoin(record, site) != null;
+            holderCount +=
+                    stablePosition == 0 || isExcused || getVoter(memberId).holdsRowsAt(stablePosition) ? 1 : 0;
         }
         requireTrue(
-                holderCount > voters.size() / 2,
+                holderCount > record.getMemberIdsCount() / 2,
                 "retention",
                 "After a record of %s, only %d voters hold rows at stablePosition=%d",
                 changedVoter.name,
@@ -208,7 +219,22 @@ final class ConsensusChecker {
                 stablePosition);
     }
 
+    /** The member has deleted the group's shard. */
+    void dropVoter(int memberId) {
+        VoterImage dropped = getVoter(memberId);
+        voters.remove(memberId);
+        checkRetention(dropped);
+    }
+
+    private VoterImage getVoter(int memberId) {
+        return voters.computeIfAbsent(
+                memberId,
+                _ -> new VoterImage("%s at member %d of site %s"
+                        .formatted(
+                                groupId, memberId, ClusterSettings.Topology.formatSiteName(epochs.getSite(memberId)))));
+    }
+
     private BallotVotes getVotes(Ballot ballot) {
-        return votesByBallot.computeIfAbsent(ballot, _ -> new BallotVotes(voters.size()));
+        return votesByBallot.computeIfAbsent(ballot, _ -> new BallotVotes());
     }
 }

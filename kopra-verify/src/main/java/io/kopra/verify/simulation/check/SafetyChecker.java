@@ -3,6 +3,7 @@ package io.kopra.verify.simulation.check;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.client.CommitOutcome;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -13,13 +14,16 @@ import io.kopra.core.proto.Route;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.MembershipHistory;
 import io.kopra.verify.simulation.cluster.Violation;
 import io.kopra.verify.simulation.workload.ActionRegistry;
 import io.kopra.verify.simulation.workload.SimulatedClient;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Routes everything that leaves a node to the checks of its group. */
 public final class SafetyChecker implements ClusterObserver, SimulatedClient.OutcomeListener {
@@ -28,21 +32,44 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     private record PendingCall(Machine machine, Request request, long floorPosition, long floorCount) {}
 
-    private final int siteCount;
+    private final List<ShardEpochs> epochsByShard;
     private final ActionRegistry registry;
     private final QueueChecker queueChecker = new QueueChecker();
     private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
 
-    public SafetyChecker(int siteCount, ActionRegistry registry) {
-        this.siteCount = siteCount;
+    public SafetyChecker(ShardMap initialShardMap, ActionRegistry registry) {
+        this.epochsByShard =
+                initialShardMap.getShardsList().stream().map(ShardEpochs::new).toList();
         this.registry = registry;
     }
 
+    /** A batch does not order its map and its records. A voter's votes count in the older epoch, which is the stricter. */
     @Override
     public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
+        int memberId = machine.getData().getMemberId();
+        List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
+        savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));
         for (GroupRecord record : records.getGroupRecordsList()) {
-            getChecks(record.getGroupId()).consensus.checkDurableRecord(machine.getSite(), record);
+            getChecks(record.getGroupId()).consensus.checkDurableRecord(memberId, record);
+        }
+        savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, _ -> true));
+        for (int shard : records.getDroppedShardsList()) {
+            checksByGroupId.forEach((groupId, checks) -> {
+                if (Shards.computeShard(groupId, epochsByShard.size()) == shard) {
+                    checks.consensus.dropVoter(memberId);
+                }
+            });
+        }
+    }
+
+    private void adoptMap(int memberId, ShardMap shardMap, Predicate<ShardEpochs> shardFilter) {
+        for (int shard = 0; shard < epochsByShard.size(); shard++) {
+            ShardEpochs epochs = epochsByShard.get(shard);
+            epochs.addRecord(shardMap.getShards(shard));
+            if (shardFilter.test(epochs)) {
+                epochs.recordAdoption(memberId, shardMap.getShards(shard).getEpoch());
+            }
         }
     }
 
@@ -50,7 +77,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         if (frame.getRoute() != Route.FROM_RELAY) {
             for (GroupMessage message : frame.getGroupMessagesList()) {
-                getChecks(message.getGroupId()).consensus.checkSentMessage(sender.getSite(), message);
+                getChecks(message.getGroupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
             }
         }
     }
@@ -129,7 +156,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private GroupChecks getChecks(String groupId) {
         return checksByGroupId.computeIfAbsent(groupId, _ -> {
             GroupHistory history = new GroupHistory(groupId, registry, queueChecker);
-            ConsensusChecker consensus = new ConsensusChecker(groupId, siteCount, entry -> {
+            ShardEpochs epochs = epochsByShard.get(Shards.computeShard(groupId, epochsByShard.size()));
+            ConsensusChecker consensus = new ConsensusChecker(groupId, epochs, entry -> {
                 if (!groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
                     history.appendEntry(DecodedEntry.decodeEntry(entry));
                 }

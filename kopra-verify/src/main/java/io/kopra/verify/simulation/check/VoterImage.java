@@ -40,6 +40,10 @@ final class VoterImage {
                 name,
                 accepted.getBallot().getRound(),
                 promisedBallot.getRound());
+        replaceTail(accepted);
+    }
+
+    void replaceTail(AcceptedEntries accepted) {
         requireTrue(
                 accepted.getFirstPosition() > commitPosition && accepted.getFirstPosition() <= lastPosition + 1,
                 "log order",
@@ -48,11 +52,15 @@ final class VoterImage {
                 accepted.getFirstPosition(),
                 commitPosition,
                 lastPosition);
-        promisedBallot = accepted.getBallot();
+        raisePromise(accepted.getBallot());
         acceptedBallot = accepted.getBallot();
         tail.tailMap(accepted.getFirstPosition()).clear();
         lastPosition = accepted.getFirstPosition() - 1;
         accepted.getEntriesList().forEach(entry -> tail.put(++lastPosition, entry));
+    }
+
+    boolean holdsRowsAt(long position) {
+        return hasRows && commitPosition >= position;
     }
 
     void advanceCommitPosition(long position) {

@@ -85,9 +85,9 @@ public record ClusterSettings(
                 random.drawElement(List.of(0.001, 0.01, 0.05)),
                 lease.dividedBy(2),
                 lease.multipliedBy(random.drawElement(List.of(2, 5, 1_000))),
-                Timing.DEFAULT.replacementDelay(),
+                random.drawChance(0.3) ? lease.multipliedBy(5) : Timing.DEFAULT.replacementDelay(),
                 lease.multipliedBy(random.drawElement(List.of(2, 10, 300))),
-                Timing.DEFAULT.scrubInterval());
+                random.drawChance(0.2) ? lease.multipliedBy(4) : Timing.DEFAULT.scrubInterval());
         Capacity capacity = new Capacity(
                 (int) random.drawLogUniform(1, 40),
                 random.drawLogUniform(64 << 10, 16 << 20),

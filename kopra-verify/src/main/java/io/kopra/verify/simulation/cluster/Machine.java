@@ -1,11 +1,14 @@
 package io.kopra.verify.simulation.cluster;
 
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.Node;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.WalBatch;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,18 +21,19 @@ public final class Machine {
     private final String name;
     private final int site;
     private final Hardware hardware;
+    private final MachineData data;
     private final Suspension downtime = new Suspension();
     private final Map<String, Long> endedProcessCounters = new TreeMap<>();
     private @Nullable NodeProcess process;
     private @Nullable Runnable interruption;
     private int stepsUntilInterruption;
-    private long durableSequence;
 
     Machine(SimulatedCluster cluster, String name, int site) {
         this.cluster = cluster;
         this.name = name;
         this.site = site;
         this.hardware = new Hardware(cluster.getScheduler(), this::countStep);
+        this.data = new MachineData(cluster, this);
     }
 
     static String formatAddress(String name) {
@@ -46,6 +50,30 @@ public final class Machine {
 
     public Hardware getHardware() {
         return hardware;
+    }
+
+    public MachineData getData() {
+        return data;
+    }
+
+    /** Returns the name, site and address by which an operator adds this machine. */
+    public Member createMember() {
+        return Member.newBuilder()
+                .setNodeName(name)
+                .setSite(site)
+                .setAddress(formatAddress(name))
+                .build();
+    }
+
+    /** Submits an operator's change. {@code onFinished} receives null or the error, unless the node is down or stops. */
+    public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
+        runOnNode(node -> {
+            try {
+                node.changeMembership(change, onFinished);
+            } catch (KopraException refusal) {
+                onFinished.accept(refusal.getError());
+            }
+        });
     }
 
     /** Kills the process, and keeps it down until the returned action runs. The store loses unflushed writes. */
@@ -120,6 +148,7 @@ public final class Machine {
         downtime.runWhenResumed(() -> {
             cluster.getObserver().onNotice(name + " starts");
             hardware.clock.drawOrigin(cluster.getRandom());
+            data.startRecovery();
             process = new NodeProcess(cluster, this);
             process.recoverNode();
         });
@@ -133,34 +162,11 @@ public final class Machine {
         cluster.getScheduler().scheduleAfter(delayNanos, killProcess());
     }
 
-    /** No fault of the simulator loses synced data, so a node that reports a loss is wrong. */
-    @SuppressWarnings("DoNotCallSuggester") // It is the handler of a call that must never come.
-    void handleDataLoss(String reason) {
-        throw new Violation(
-                "false data loss", "%s reports a loss although its disk is intact: %s".formatted(name, reason));
-    }
-
     void deliverFrame(Frame frame) {
         runOnNode(node -> {
             cluster.getObserver().onFrameDelivered(this, frame);
             node.receiveFrame(frame);
         });
-    }
-
-    void recordDurableBatch(long sequence, WalBatch records) {
-        if (sequence > durableSequence) {
-            durableSequence = sequence;
-            cluster.getObserver().onBatchDurable(this, sequence, records);
-        }
-    }
-
-    void checkRecoveredSequence(long recoveredSequence) {
-        if (recoveredSequence != durableSequence) {
-            throw new Violation(
-                    "WAL durability",
-                    "%s recovered through batch %d, but batch %d was durable"
-                            .formatted(name, recoveredSequence, durableSequence));
-        }
     }
 
     /** Runs a due interruption. If it kills the process, unwinds the process's stack. */

@@ -72,7 +72,10 @@ final class NodeProcess implements Workers {
                     new SimulatedStorage(cluster, machine, this),
                     (address, lane, frame) -> cluster.sendFrame(machine, address, lane, frame),
                     this,
-                    machine::handleDataLoss);
+                    reason -> {
+                        machine.getData().handleDataLoss(reason);
+                        throw new Killed();
+                    });
             node = new Node(nodeSettings, environment, cluster.getProcedures());
             scheduleIteration();
         });
@@ -139,7 +142,7 @@ final class NodeProcess implements Workers {
         } catch (UncheckedIOException failure) {
             machine.handleDiskFailure(requireNonNull(failure.getCause()));
         } catch (DataDamageException damage) {
-            machine.handleDataLoss(damage.toString());
+            machine.getData().handleDataLoss(damage.toString());
         } catch (RuntimeException | InvariantViolationError failure) {
             throw new Violation("node failure", machine + ": " + Throwables.getStackTraceAsString(failure));
         }

@@ -9,10 +9,13 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.Frame;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The machines of one run, and what they share. */
@@ -27,6 +30,8 @@ public final class SimulatedCluster {
     private final ShardMap initialShardMap;
     private final Map<String, Machine> machinesByAddress = new LinkedHashMap<>();
     private final Map<String, Procedure> procedures = new TreeMap<>();
+    private final MembershipHistory membership;
+    private final Set<Machine> retiringMachines = new HashSet<>();
     private long jobDelayNanos;
 
     public SimulatedCluster(ClusterSettings settings, SeededRandom random) {
@@ -34,6 +39,7 @@ public final class SimulatedCluster {
         this.random = random;
         this.network = new SimulatedNetwork(settings, scheduler, random.splitRandom(), observers);
         this.initialShardMap = settings.topology().createShardMap();
+        this.membership = new MembershipHistory(initialShardMap);
         for (Member member : initialShardMap.getMembersList()) {
             machinesByAddress.put(member.getAddress(), new Machine(this, member.getNodeName(), member.getSite()));
         }
@@ -97,11 +103,38 @@ public final class SimulatedCluster {
                 .toList();
     }
 
-    /** Returns the machine that stores {@code groupId} in {@code site}. */
-    public Machine findVoter(String groupId, int site) {
-        Shard shard = initialShardMap.getShards(Shards.computeShard(groupId, initialShardMap.getShardsCount()));
-        Member member = initialShardMap.getMembers(shard.getMemberIds(site) - 1);
+    public Machine getMachine(Member member) {
         return requireNonNull(machinesByAddress.get(member.getAddress()));
+    }
+
+    /** Starts an empty machine that is in no shard map. */
+    public Machine addMachine(int site) {
+        String name = ClusterSettings.Topology.formatSiteName(site)
+                + (getMachines(List.of(site)).size() + 1);
+        Machine machine = new Machine(this, name, site);
+        machinesByAddress.put(Machine.formatAddress(name), machine);
+        machine.startProcess();
+        return machine;
+    }
+
+    /** Notes that an operator may remove the machine from the cluster, after which it rightly sets its data aside. */
+    public void markRetiring(Machine machine) {
+        retiringMachines.add(machine);
+    }
+
+    boolean isRetiring(Machine machine) {
+        return retiringMachines.contains(machine);
+    }
+
+    public MembershipHistory getMembership() {
+        return membership;
+    }
+
+    /** Returns the machine that stores {@code groupId} in {@code site}, according to the latest map. */
+    public Machine findVoter(String groupId, int site) {
+        ShardMap shardMap = membership.getLatestMap();
+        Shard shard = shardMap.getShards(Shards.computeShard(groupId, shardMap.getShardsCount()));
+        return getMachine(requireNonNull(ShardRecords.findMemberById(shardMap, shard.getMemberIds(site))));
     }
 
     /** Makes the worker job that is running, such as a procedure, take {@code delayNanos} longer. */
@@ -124,6 +157,9 @@ public final class SimulatedCluster {
     }
 
     void sendFrame(Machine sender, String address, Lane lane, Frame frame) {
+        if (frame.hasShardMap()) {
+            membership.recordMap(frame.getShardMap());
+        }
         network.sendFrame(sender, requireNonNull(machinesByAddress.get(address), address), lane, frame);
     }
 }

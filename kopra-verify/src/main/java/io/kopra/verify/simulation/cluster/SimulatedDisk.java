@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -61,6 +62,36 @@ public final class SimulatedDisk implements WalDirectory {
 
     public long countBytes() {
         return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
+    }
+
+    /** Returns an action that puts back the files as they are now, with everything synced. */
+    Runnable copyFiles() {
+        Map<String, List<byte[]>> copies = new TreeMap<>();
+        files.forEach((name, file) -> copies.put(name, List.copyOf(file.blocks)));
+        return () -> {
+            files.clear();
+            copies.forEach((name, blocks) -> {
+                SimulatedFile file = new SimulatedFile();
+                file.blocks.addAll(blocks);
+                file.syncedBlockCount = blocks.size();
+                files.put(name, file);
+            });
+            syncedFiles.clear();
+            syncedFiles.putAll(files);
+        };
+    }
+
+    /** Flips one bit near the start of a block, where records are rather than padding. */
+    void flipBit(SeededRandom random) {
+        List<SimulatedFile> candidates =
+                files.values().stream().filter(file -> !file.blocks.isEmpty()).toList();
+        if (!candidates.isEmpty()) {
+            List<byte[]> blocks = random.drawElement(candidates).blocks;
+            int index = random.nextInt(blocks.size());
+            byte[] block = blocks.get(index).clone();
+            block[(int) random.drawLogUniform(1, 256) - 1] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            blocks.set(index, block);
+        }
     }
 
     /** Keeps or undoes each unsynced change independently, as a disk that reorders writes does. */

@@ -48,8 +48,8 @@ final class SimulatedStorage implements Storage {
                 replayedBatches.put(sequence, records);
                 return replayer.replayBatch(sequence, records);
             });
-            replayedBatches.forEach(machine::recordDurableBatch);
-            machine.checkRecoveredSequence(lastSequence);
+            replayedBatches.forEach(machine.getData()::recordDurableBatch);
+            machine.getData().checkRecoveredSequence(lastSequence);
             return lastSequence;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
@@ -99,7 +99,7 @@ final class SimulatedStorage implements Storage {
             process.scheduleTask(drawDelayNanos(latency.maxApplyNanos()), hardware.hungStore, this::applyBatches);
         }
         for (Submission submission : submissions) {
-            machine.recordDurableBatch(submission.batch.sequence(), submission.batch.records());
+            machine.getData().recordDurableBatch(submission.batch.sequence(), submission.batch.records());
             process.postEvent(submission.onSynced);
             unapplied.add(submission);
         }

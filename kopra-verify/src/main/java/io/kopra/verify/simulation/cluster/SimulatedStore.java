@@ -7,6 +7,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.proto.Effects;
+import io.kopra.core.replica.StoreKeys;
 import io.kopra.storage.rows.OrderedStore;
 import io.kopra.storage.rows.StoreProgress;
 import java.io.IOException;
@@ -113,6 +114,34 @@ public final class SimulatedStore implements OrderedStore {
     /** Returns the number of snapshots that the running process has not closed. */
     public int getOpenSnapshotCount() {
         return openSnapshotCount;
+    }
+
+    /** Returns whether any header, row or entry of {@code shard} is stored. */
+    public boolean containsShard(int shard) {
+        boolean[] isFound = {false};
+        for (Table table : List.of(Table.HEADERS, Table.ROWS, Table.ENTRIES)) {
+            versions.getLast()
+                    .scanRange(
+                            table,
+                            StoreKeys.createShardKey(shard),
+                            StoreKeys.createShardKey(shard + 1),
+                            false,
+                            (_, _) -> {
+                                isFound[0] = true;
+                                return false;
+                            });
+        }
+        return isFound[0];
+    }
+
+    /** Returns an action that puts back the flushed version as it is now. */
+    Runnable copyFlushedVersion() {
+        Version flushed = versions.getFirst();
+        return () -> {
+            versions.clear();
+            versions.add(flushed);
+            requestedFlushIndex = 0;
+        };
     }
 
     void completeRequestedFlush() {

@@ -15,6 +15,7 @@ import java.util.function.Function;
 public final class Fault {
     final SimulatedCluster cluster;
     final SeededRandom random;
+    boolean affectsMembers;
     private final String name;
     private final List<Runnable> undoActions = new ArrayList<>();
     private boolean isActive = true;

@@ -1,5 +1,6 @@
 package io.kopra.verify.simulation.fault;
 
+import io.kopra.core.NodeSettings.Timing;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -63,6 +64,15 @@ public final class FaultInjector {
 
     public void endFaults() {
         faults.forEach(Fault::endFault);
+    }
+
+    /** Returns whether a voter may be missing or joining, so that the failure of a minority of sites is too much. */
+    public boolean mayHaveChangedMembers() {
+        ClusterSettings settings = cluster.getSettings();
+        boolean replacesDeadNodes =
+                cluster.getMachines().size() > settings.topology().getSiteCount()
+                        && settings.timing().replacementDelay().compareTo(Timing.DEFAULT.replacementDelay()) < 0;
+        return replacesDeadNodes || faults.stream().anyMatch(fault -> fault.affectsMembers);
     }
 
     public int getFaultCount() {

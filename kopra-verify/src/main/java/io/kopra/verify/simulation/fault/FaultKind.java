@@ -29,6 +29,13 @@ public enum FaultKind {
     HUNG_SYNC(DiskFaults::hangSyncs),
     FAILED_SYNC(DiskFaults::failSync),
     HUNG_STORE(DiskFaults::hangStore),
+    WIPED_DISK(MembershipFaults::wipeDisks),
+    ROLLED_BACK_DISK(MembershipFaults::rollBackDisks),
+    CORRUPT_WAL(MembershipFaults::corruptWal),
+    ADDED_NODE(MembershipFaults::addNode),
+    DRAINED_NODE(MembershipFaults::drainNode),
+    DECOMMISSIONED_NODE(MembershipFaults::decommissionNode),
+    REPLACED_NODE(MembershipFaults::replaceNode),
     FULL_DISK(DiskFaults::fillDisks);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a reference to a static method.

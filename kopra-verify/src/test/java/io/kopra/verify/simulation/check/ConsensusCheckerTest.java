@@ -4,6 +4,8 @@ import static io.kopra.verify.simulation.check.ViolationAssertions.assertViolate
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Join;
+import io.kopra.api.proto.Shard;
 import io.kopra.core.proto.Accepted;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
@@ -20,7 +22,9 @@ class ConsensusCheckerTest {
     private static final Entry RIVAL_ENTRY = createEntry("rival");
 
     private final List<Entry> chosenEntries = new ArrayList<>();
-    private final ConsensusChecker checker = new ConsensusChecker("g", 3, chosenEntries::add);
+    private final ShardEpochs epochs = new ShardEpochs(
+            Shard.newBuilder().setEpoch(1).addAllMemberIds(List.of(0, 1, 2)).build());
+    private final ConsensusChecker checker = new ConsensusChecker("g", epochs, chosenEntries::add);
 
     @Test
     void choosesOnlyWhatAMajorityAcceptedInOneBallot() {
@@ -116,27 +120,54 @@ class ConsensusCheckerTest {
                         1, GroupRecord.newBuilder().setDropsRows(true).build()));
     }
 
+    @Test
+    void choosesNothingFromAReplacedMemberAndAVoterOfTheNextEpoch() {
+        startJoinAtSiteTwo();
+        accept(2, 1, FIRST_ENTRY);
+        epochs.recordAdoption(0, 2);
+        accept(0, 1, FIRST_ENTRY);
+        assertThat(chosenEntries).isEmpty();
+        accept(1, 1, FIRST_ENTRY);
+        assertThat(chosenEntries).containsExactly(FIRST_ENTRY);
+    }
+
+    @Test
+    void rejectsVoteOfJoiningMember() {
+        startJoinAtSiteTwo();
+        epochs.recordAdoption(3, 2);
+        assertViolates("vote of a non-voter", () -> accept(3, 1, FIRST_ENTRY));
+    }
+
+    private void startJoinAtSiteTwo() {
+        epochs.addRecord(Shard.newBuilder()
+                .setEpoch(2)
+                .addAllMemberIds(List.of(0, 1, 3))
+                .setJoiningSites(0b100)
+                .addJoins(Join.newBuilder().setSite(2).setEpoch(2).setFormerMemberId(2))
+                .build());
+    }
+
     private void chooseFirstEntry() {
         accept(0, 2, FIRST_ENTRY);
         accept(1, 2, FIRST_ENTRY);
     }
 
-    private void commitFirstPosition(int site, Entry... learnedEntries) {
+    private void commitFirstPosition(int memberId, Entry... learnedEntries) {
         checker.checkDurableRecord(
-                site,
+                memberId,
                 GroupRecord.newBuilder()
                         .addAllLearnedEntries(List.of(learnedEntries))
                         .setCommitPosition(1)
                         .build());
     }
 
-    private void accept(int site, int round, Entry entry) {
+    private void accept(int memberId, int round, Entry entry) {
         GroupRecord.Builder record = GroupRecord.newBuilder();
         record.getAcceptedBuilder()
                 .setBallot(createBallot(round))
                 .setFirstPosition(1)
                 .addEntries(entry);
-        checker.checkDurableRecord(site, record.build());
+        checker.checkDurableRecord(memberId, record.build());
     }
 
     private static Ballot createBallot(int round) {

@@ -14,6 +14,8 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.client.CommitOutcome;
 import io.kopra.core.proto.Call;
@@ -37,7 +39,11 @@ class HistoryCheckTest {
     private static final String GROUP_ID = "g";
 
     private final ActionRegistry registry = new ActionRegistry(_ -> {});
-    private final SafetyChecker checker = new SafetyChecker(1, registry);
+    private final SafetyChecker checker = new SafetyChecker(
+            ShardMap.newBuilder()
+                    .addShards(Shard.newBuilder().setEpoch(1).addMemberIds(0))
+                    .build(),
+            registry);
     private final Machine machine = new SimulatedCluster(
                     ClusterSettings.drawSettings(new SeededRandom(1)), new SeededRandom(1))
             .getMachines()

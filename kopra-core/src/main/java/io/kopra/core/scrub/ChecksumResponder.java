@@ -1,0 +1,88 @@
+package io.kopra.core.scrub;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.ScrubMessage;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.RowView;
+import io.kopra.core.runtime.SiteSets;
+import java.util.LinkedHashSet;
+
+/** A full replica's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
+final class ChecksumResponder {
+    private static final int MAX_WAIT_LEASES = 2;
+    private static final int MAX_REMEMBERED_ANSWERS = 1024;
+
+    private record Query(int site, long position, long deadlineNanos) {}
+
+    private record Answer(String groupId, long position) {}
+
+    private final NodeContext context;
+    private final ActiveGroups<Query> waitingQueries = new ActiveGroups<>();
+
+    /** A rejection counts once, and only for a checksum from this process, so a late one cannot discard repaired rows. */
+    private final LinkedHashSet<Answer> answers = new LinkedHashSet<>();
+
+    ChecksumResponder(NodeContext context) {
+        this.context = context;
+        context.replicas().addCommitListener((replica, _) -> {
+            Query query = waitingQueries.findState(replica);
+            if (query != null && replica.getCommitPosition() >= query.position()) {
+                answerQuery(replica, query);
+            }
+        });
+    }
+
+    void handleQuery(Replica replica, int site, long position) {
+        Query query = new Query(
+                site,
+                position,
+                context.getNowNanos() + MAX_WAIT_LEASES * context.getIntervals().leaseNanos());
+        if (replica.hasRows() && replica.getCommitPosition() < position) {
+            waitingQueries.putState(replica, query);
+        } else {
+            answerQuery(replica, query);
+        }
+    }
+
+    private void answerQuery(Replica replica, Query query) {
+        waitingQueries.removeState(replica);
+        ScrubMessage.Builder reply = ScrubMessage.newBuilder().setPosition(query.position());
+        if (!replica.hasRows() || replica.getCommitPosition() != query.position()) {
+            sendReply(replica, query, reply.setRefusal(true));
+            return;
+        }
+        answers.add(new Answer(replica.getGroupId(), query.position()));
+        if (answers.size() > MAX_REMEMBERED_ANSWERS) {
+            answers.removeFirst();
+        }
+        context.replicas()
+                .queryRows(
+                        replica,
+                        RowView::computeChecksum,
+                        checksum -> sendReply(replica, query, reply.setChecksum(checksum)));
+    }
+
+    private void sendReply(Replica replica, Query query, ScrubMessage.Builder reply) {
+        context.sendLazily(
+                replica,
+                SiteSets.of(query.site()),
+                context.createMessage(replica).setScrub(reply).build());
+    }
+
+    /** Discards the rows. The background repair then copies them from another full replica. */
+    void handleRejection(Replica replica, long position) {
+        if (answers.remove(new Answer(replica.getGroupId(), position)) && replica.hasRows()) {
+            context.replicas().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+        }
+    }
+
+    void expireQueries() {
+        waitingQueries.visitStates((replica, query) -> {
+            if (context.getNowNanos() >= query.deadlineNanos()) {
+                answerQuery(replica, query);
+            }
+        });
+    }
+}

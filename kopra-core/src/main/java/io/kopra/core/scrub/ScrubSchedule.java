@@ -1,0 +1,101 @@
+package io.kopra.core.scrub;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.replica.StoreKeys;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Yields each stored group once per scrub interval. Group keys are ordered by shard and then by a uniform hash, so a
+ * cursor that moves through the key space at a steady rate yields groups at a steady rate, whatever their number.
+ */
+final class ScrubSchedule {
+    private static final int PAGE_GROUPS = 256;
+
+    private final NodeContext context;
+    private final long intervalNanos;
+    private final ArrayDeque<String> dueGroupIds = new ArrayDeque<>();
+    private long passStartNanos;
+    private ByteString nextKey;
+    private long nextScanNanos;
+    private boolean isScanning;
+
+    ScrubSchedule(NodeContext context) {
+        this.context = context;
+        Duration interval = context.runtime().settings().timing().scrubInterval();
+        intervalNanos = interval.toNanos();
+        // The wall clock sets the phase, so that a restart continues the pass without any saved state.
+        long wallMillis = context.runtime().environment().clock().getWallMillis();
+        passStartNanos =
+                context.getNowNanos() - Math.floorMod(wallMillis, Math.max(1, interval.toMillis())) * 1_000_000;
+        nextKey = computeDueKey();
+        nextScanNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
+    }
+
+    /** Returns the next group that is due, or null if there is none or its page is still being read. */
+    @Nullable
+    String pollGroupId() {
+        if (dueGroupIds.isEmpty() && !isScanning && context.getNowNanos() >= nextScanNanos) {
+            isScanning = true;
+            if (nextKey.equals(StoreKeys.GROUP_END)) {
+                startPass();
+            } else {
+                scanHeaders(nextKey, computeDueKey());
+            }
+        }
+        return dueGroupIds.poll();
+    }
+
+    private void startPass() {
+        passStartNanos = context.getNowNanos();
+        nextKey = ByteString.EMPTY;
+        // On an idle node, a group may never have had its header written.
+        context.replicas().storeAllReplicas(() -> isScanning = false);
+    }
+
+    private void scanHeaders(ByteString startKey, ByteString dueKey) {
+        ByteString endKey = Collections.max(List.of(startKey, dueKey), ByteString.unsignedLexicographicalComparator());
+        context.runtime().queryStore(snapshot -> readKeys(snapshot, startKey, endKey), keys -> {
+            isScanning = false;
+            keys.forEach(key -> dueGroupIds.add(StoreKeys.parseGroupId(key)));
+            if (keys.size() == PAGE_GROUPS) {
+                nextKey = StoreKeys.createSuccessorKey(keys.getLast());
+            } else {
+                nextKey = endKey;
+                nextScanNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
+            }
+        });
+    }
+
+    private static List<ByteString> readKeys(StoreSnapshot snapshot, ByteString startKey, ByteString endKey) {
+        List<ByteString> keys = new ArrayList<>();
+        snapshot.scanRange(
+                Table.HEADERS, startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < PAGE_GROUPS);
+        return keys;
+    }
+
+    /** Returns the key below which every group of this pass is due. */
+    private ByteString computeDueKey() {
+        Topology topology = context.topology();
+        int[] shards = IntStream.range(0, topology.getShardMap().getShardsCount())
+                .filter(shard -> topology.findVoters(shard) != null)
+                .toArray();
+        double progress = (double) (context.getNowNanos() - passStartNanos) / intervalNanos;
+        if (progress >= 1) {
+            return StoreKeys.GROUP_END;
+        }
+        double shardProgress = progress * shards.length;
+        return shards.length == 0
+                ? ByteString.EMPTY
+                : StoreKeys.createHashKey(shards[(int) shardProgress], (int) (long) (shardProgress % 1 * (1L << 32)));
+    }
+}

@@ -1,0 +1,171 @@
+package io.kopra.core.scrub;
+
+import io.kopra.api.proto.Divergence;
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.proto.ScrubMessage;
+import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Compares the checksums of each group's full replicas once per scrub interval, and has a replica that differs from the
+ * majority copy the rows again. The leader asks for the end of its log, which no replica can have passed, so a busy
+ * group is compared as well as an idle one.
+ */
+public final class Scrubber {
+    private static final int MAX_COMPARISONS = 32;
+    private static final int MAX_STARTS_PER_TICK = 256;
+    private static final int MAX_REPORTED_DIVERGENCES = 16;
+
+    /** Long enough to read a group of several gigabytes. */
+    private static final int COMPARISON_TIMEOUT_LEASES = 30;
+
+    private static final class Comparison {
+        final long position;
+        final long deadlineNanos;
+        final Map<Long, Integer> sitesByChecksum = new TreeMap<>();
+        int awaitedSites;
+
+        Comparison(long position, int awaitedSites, long deadlineNanos) {
+            this.position = position;
+            this.awaitedSites = awaitedSites;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final NodeContext context;
+    private final ScrubSchedule schedule;
+    private final ChecksumResponder responder;
+    private final ActiveGroups<Comparison> comparisons = new ActiveGroups<>();
+    private final ArrayDeque<Divergence> divergences = new ArrayDeque<>();
+    private int loadingCount;
+
+    public Scrubber(NodeContext context) {
+        this.context = context;
+        schedule = new ScrubSchedule(context);
+        responder = new ChecksumResponder(context);
+    }
+
+    /** Returns the latest differences that this process has found, oldest first. */
+    public Collection<Divergence> getDivergences() {
+        return divergences;
+    }
+
+    public void runTick() {
+        responder.expireQueries();
+        comparisons.visitStates((replica, comparison) -> {
+            if (context.getNowNanos() >= comparison.deadlineNanos || context.findVoters(replica) == null) {
+                finishComparison(replica, comparison);
+            }
+        });
+        for (int count = 0; count < MAX_STARTS_PER_TICK && hasCapacity(); count++) {
+            String groupId = schedule.pollGroupId();
+            if (groupId == null) {
+                return;
+            }
+            loadingCount++;
+            context.replicas().withReplica(groupId, replica -> {
+                loadingCount--;
+                startComparison(replica);
+            });
+        }
+    }
+
+    private boolean hasCapacity() {
+        return comparisons.getGroupCount() + loadingCount < MAX_COMPARISONS
+                && context.detector().isHealthy()
+                && !context.batches().isBacklogged();
+    }
+
+    private void startComparison(Replica replica) {
+        VoterSet voters = context.findVoters(replica);
+        if (voters == null || comparisons.findState(replica) != null) {
+            return;
+        }
+        int sites = Placements.getRowSites(replica.getState().getPlacement()) & voters.getLiveSites();
+        int leaderSite = replica.getPromisedBallot().getSite();
+        int askingSite = SiteSets.contains(sites, leaderSite) ? leaderSite : Integer.numberOfTrailingZeros(sites);
+        if (askingSite == context.getSite() && SiteSets.countSites(sites) > 1) {
+            long deadlineNanos = context.getNowNanos()
+                    + COMPARISON_TIMEOUT_LEASES * context.getIntervals().leaseNanos();
+            Comparison comparison = new Comparison(replica.getLastPosition(), sites, deadlineNanos);
+            comparisons.putState(replica, comparison);
+            sendMessage(replica, sites, comparison, ScrubMessage.newBuilder().setQuery(true));
+        }
+    }
+
+    public void handleMessage(Replica replica, int site, ScrubMessage message) {
+        switch (message.getKindCase()) {
+            case QUERY -> responder.handleQuery(replica, site, message.getPosition());
+            case REJECTION -> responder.handleRejection(replica, message.getPosition());
+            case CHECKSUM, REFUSAL -> handleAnswer(replica, site, message);
+            case KIND_NOT_SET -> {}
+        }
+    }
+
+    private void handleAnswer(Replica replica, int site, ScrubMessage answer) {
+        Comparison comparison = comparisons.findState(replica);
+        if (comparison == null
+                || comparison.position != answer.getPosition()
+                || !SiteSets.contains(comparison.awaitedSites, site)) {
+            return;
+        }
+        comparison.awaitedSites = SiteSets.remove(comparison.awaitedSites, site);
+        if (answer.hasChecksum()) {
+            comparison.sitesByChecksum.merge(answer.getChecksum(), SiteSets.of(site), (left, right) -> left | right);
+        }
+        if (comparison.awaitedSites == 0) {
+            finishComparison(replica, comparison);
+        }
+    }
+
+    private void finishComparison(Replica replica, Comparison comparison) {
+        comparisons.removeState(replica);
+        Collection<Integer> agreeingSets = comparison.sitesByChecksum.values();
+        int answeredSites = agreeingSets.stream().reduce(0, (left, right) -> left | right);
+        if (SiteSets.countSites(answeredSites) > 1) {
+            context.countEvent(EventCounts.Event.SCRUBBED_GROUPS);
+        }
+        if (agreeingSets.size() > 1) {
+            int majoritySites = agreeingSets.stream()
+                    .filter(sites -> 2 * SiteSets.countSites(sites) > SiteSets.countSites(answeredSites))
+                    .findFirst()
+                    .orElse(answeredSites);
+            int rejectedSites = answeredSites & ~majoritySites;
+            sendMessage(
+                    replica,
+                    rejectedSites,
+                    comparison,
+                    ScrubMessage.newBuilder().setRejection(true));
+            recordDivergence(replica, comparison.position, rejectedSites);
+        }
+    }
+
+    private void recordDivergence(Replica replica, long position, int rejectedSites) {
+        context.countEvent(EventCounts.Event.DIVERGED_GROUPS);
+        divergences.add(Divergence.newBuilder()
+                .setGroupId(replica.getGroupId())
+                .setPosition(position)
+                .addAllRepairedSites(context.topology().listSiteNames(rejectedSites))
+                .build());
+        if (divergences.size() > MAX_REPORTED_DIVERGENCES) {
+            divergences.remove();
+        }
+    }
+
+    private void sendMessage(Replica replica, int sites, Comparison comparison, ScrubMessage.Builder message) {
+        context.sendLazily(
+                replica,
+                sites,
+                context.createMessage(replica)
+                        .setScrub(message.setPosition(comparison.position))
+                        .build());
+    }
+}

@@ -1,0 +1,95 @@
+package io.kopra.verify.simulation.fault;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Replacement;
+import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.MachineData;
+import java.util.List;
+import java.util.function.Function;
+
+/** Lost disks, in at most a minority of the sites at a time, and an operator's changes to the members. */
+final class MembershipFaults {
+    private static final int MAX_NODES_PER_SITE = 4;
+
+    private MembershipFaults() {}
+
+    static void wipeDisks(Fault fault) {
+        fault.drawVictims().forEach(machine -> destroyData(fault, machine, MachineData::wipeDisks));
+    }
+
+    static void corruptWal(Fault fault) {
+        fault.drawVictims().forEach(machine -> destroyData(fault, machine, data -> data.flipWalBit(fault.random)));
+    }
+
+    static void rollBackDisks(Fault fault) {
+        for (Machine machine : fault.drawVictims()) {
+            MachineData.Backup backup = machine.getData().createBackup();
+            if (machine.getData().isIntact()) {
+                fault.scheduleAfter(
+                        fault.drawDurationNanos(0.2, 3),
+                        () -> destroyData(fault, machine, data -> data.restoreBackup(backup)));
+            }
+        }
+    }
+
+    private static void destroyData(Fault fault, Machine machine, Function<MachineData, Runnable> damage) {
+        if (machine.getData().getMemberId() != 0
+                && fault.cluster.getMembership().toleratesLoss(machine.getSite())) {
+            fault.affectsMembers = true;
+            fault.reportNotice("destroys the data of " + machine);
+            Runnable release = damage.apply(machine.getData());
+            if (fault.random.nextBoolean()) {
+                release.run();
+            } else {
+                fault.addUndoAction(release);
+            }
+        }
+    }
+
+    static void addNode(Fault fault) {
+        Machine model = fault.random.drawElement(fault.cluster.getMachines());
+        Machine added = fault.random.drawChance(0.3) ? model : findSpare(fault, model.getSite());
+        submitChange(fault, MembershipChange.newBuilder().setAdd(added.createMember()));
+    }
+
+    static void drainNode(Fault fault) {
+        Machine machine = fault.random.drawElement(fault.cluster.getMachines());
+        submitChange(fault, MembershipChange.newBuilder().setDrain(machine.getName()));
+    }
+
+    static void decommissionNode(Fault fault) {
+        Machine machine = fault.random.drawElement(fault.cluster.getMachines());
+        fault.cluster.markRetiring(machine);
+        submitChange(fault, MembershipChange.newBuilder().setDecommission(machine.getName()));
+    }
+
+    static void replaceNode(Fault fault) {
+        Machine machine = fault.random.drawElement(fault.cluster.getMachines());
+        Member spare = findSpare(fault, machine.getSite()).createMember();
+        fault.cluster.markRetiring(machine);
+        submitChange(
+                fault,
+                MembershipChange.newBuilder()
+                        .setReplace(Replacement.newBuilder()
+                                .setNodeName(machine.getName())
+                                .setNewNodeName(spare.getNodeName())
+                                .setNewAddress(spare.getAddress())));
+    }
+
+    private static Machine findSpare(Fault fault, int site) {
+        List<Machine> machines = fault.cluster.getMachines(List.of(site));
+        return machines.size() < MAX_NODES_PER_SITE
+                ? fault.cluster.addMachine(site)
+                : fault.random.drawElement(machines);
+    }
+
+    /** The change may be refused, fail, or have an unknown outcome. The cluster must converge in each case. */
+    private static void submitChange(Fault fault, MembershipChange.Builder change) {
+        fault.affectsMembers = true;
+        Machine executor = fault.random.drawElement(fault.cluster.getMachines());
+        fault.reportNotice("asks %s to %s".formatted(executor, change.toString().replaceAll("\\s+", " ")));
+        executor.changeMembership(
+                change.build(), error -> fault.reportNotice(error == null ? "is committed" : error.getMessage()));
+    }
+}

@@ -34,6 +34,10 @@ public final class Replicator {
         long tailBytes;
         long progressNanos;
         long wakeNanos;
+        /** The entry whose time to a majority is being measured, or 0. */
+        long timedPosition;
+
+        long timedNanos;
         /** Stays BULK after a large message, so that later ones do not overtake it. */
         Lane lane = Lane.LIVE;
 
@@ -50,12 +54,18 @@ public final class Replicator {
     private final NodeContext context;
     private final Acceptor acceptor;
     private final Retention retention;
+    private final WriteWindow window;
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
     public Replicator(NodeContext context, Acceptor acceptor, Retention retention) {
         this.context = context;
         this.acceptor = acceptor;
         this.retention = retention;
+        window = new WriteWindow(context.getIntervals());
+    }
+
+    public WriteWindow getWriteWindow() {
+        return window;
     }
 
     /** Starts to lead in the promised ballot, by proposing {@code adoptedTail} after the commit position. */
@@ -76,6 +86,8 @@ public final class Replicator {
         long firstPosition = replica.getLastPosition() + 1;
         if (!replica.hasTail()) {
             replication.progressNanos = context.getNowNanos();
+            replication.timedNanos = replication.progressNanos;
+            replication.timedPosition = firstPosition;
         }
         int readerSites = computeReaderSites(replica) | computeReaderSites(replica.getState(), entries);
         acceptor.acceptEntries(replica, replication.ballot, firstPosition, entries, readerSites);
@@ -195,6 +207,12 @@ public final class Replicator {
                     accepted,
                     context.getNowNanos(),
                     context.getIntervals().driftMargin());
+            if (replication.timedPosition != 0
+                    && replication.votes.getMajorityPosition() >= replication.timedPosition) {
+                long roundTripNanos = context.getVoters(replica).getRoundTripMicros(context.getSite(), site) * 1000L;
+                window.recordDelay(context.getNowNanos() - replication.timedNanos - roundTripNanos);
+                replication.timedPosition = 0;
+            }
             advanceReplication(replica);
         }
     }

@@ -70,6 +70,11 @@ public final class WritePipeline {
     public void submitWrite(Replica replica, PendingCall call) {
         WriteQueue queue = queues.findState(replica);
         if (queue == null) {
+            if (replicator.getWriteWindow().isFull(queues.getGroupCount())) {
+                context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+                call.fail(ErrorCode.OVERLOADED, "The voters cannot keep up with this leader's writes");
+                return;
+            }
             queue = new WriteQueue();
             queues.putState(replica, queue);
         }
@@ -304,6 +309,7 @@ public final class WritePipeline {
 
     /** Abandons overdue procedures, and resumes the groups that wait for time or for the disk. Called once per tick. */
     public void retryWrites() {
+        replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
         long timeoutNanos =
                 context.runtime().settings().timing().procedureTimeout().toNanos();
         queues.visitStates((replica, queue) -> {

@@ -1,10 +1,10 @@
 package io.kopra.server.observe;
 
+import com.google.protobuf.TextFormat;
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
-import com.google.protobuf.TextFormat;
 import java.time.Duration;
 import java.util.logging.Logger;
 
@@ -47,7 +47,11 @@ public final class NodeMonitor {
         }
         for (Divergence divergence : newStatus.getDivergencesList()) {
             if (!status.getDivergencesList().contains(divergence)) {
-                LOGGER.severe("The full replicas of a group differ: " + TextFormat.printer().emittingSingleLine(true).printToString(divergence).strip());
+                LOGGER.severe("The full replicas of a group differ: "
+                        + TextFormat.printer()
+                                .emittingSingleLine(true)
+                                .printToString(divergence)
+                                .strip());
             }
         }
         publishedNanos = System.nanoTime();

@@ -30,6 +30,12 @@ public final class RequestQueue {
 
     private static final RequestError QUEUE_FULL = KopraException.createError(
             ErrorCode.OVERLOADED, "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
+    /** A request that has waited this long for the event loop is refused, which costs far less than serving it. */
+    private static final long MAX_QUEUED_NANOS = Duration.ofMillis(250).toNanos();
+
+    private static final RequestError QUEUE_SLOW = KopraException.createError(
+            ErrorCode.OVERLOADED,
+            "The request waited over " + MAX_QUEUED_NANOS / 1_000_000 + " ms in the node's queue");
     private static final RequestError STOPPING =
             KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");
 
@@ -128,8 +134,10 @@ public final class RequestQueue {
             calls = new ArrayList<>();
             callBytes = 0;
             queuedBytes.addAndGet(eventBytes);
+            long queuedNanos = System.nanoTime();
             loop.submitEvent(Priority.CLIENT, () -> {
-                eventCalls.forEach(this::runCall);
+                eventCalls.forEach(
+                        System.nanoTime() - queuedNanos < MAX_QUEUED_NANOS ? this::runCall : this::refuseCall);
                 queuedBytes.addAndGet(-eventBytes);
             });
         }
@@ -151,6 +159,14 @@ public final class RequestQueue {
             callBytes += heapBytes;
             if (calls.size() == MAX_CALLS_PER_EVENT) {
                 flush();
+            }
+        }
+
+        private void refuseCall(Call call) {
+            if (call.getRequest().hasWatch()) {
+                runCall(call);
+            } else {
+                onResponse.accept(createRefusal(call.getRequest().getRequestId(), QUEUE_SLOW));
             }
         }
 

@@ -1,0 +1,46 @@
+package io.kopra.core.paxos;
+
+import io.kopra.core.runtime.Intervals;
+
+/**
+ * Limits the groups for which a leader has writes in progress, so that overload is refused before it is queued at the
+ * other voters. The window shrinks while most entries take much longer than a round trip to reach a majority. One slow
+ * voter, or a wait for a lease, does not shrink it (journal/overload.md).
+ */
+public final class WriteWindow {
+    private static final int MIN_GROUPS = 128;
+    private static final int MAX_GROUPS = 32_768;
+
+    private final long maxQueueingNanos;
+    private int maxGroups = MAX_GROUPS;
+    private int promptCount;
+    private int delayedCount;
+
+    WriteWindow(Intervals intervals) {
+        maxQueueingNanos = intervals.getTickNanos() / 2;
+    }
+
+    /** Counts an entry that reached a majority {@code queueingNanos} later than the network alone would allow. */
+    void recordDelay(long queueingNanos) {
+        if (queueingNanos > maxQueueingNanos) {
+            delayedCount++;
+        } else {
+            promptCount++;
+        }
+    }
+
+    /** Called once per tick, with the number of groups that have writes in progress. */
+    public void adjustLimit(int groupCount) {
+        if (delayedCount > promptCount) {
+            maxGroups = Math.max(MIN_GROUPS, Math.min(maxGroups, groupCount) * 3 / 4);
+        } else if (promptCount > 0 || groupCount < maxGroups) {
+            maxGroups = Math.min(MAX_GROUPS, maxGroups + maxGroups / 4);
+        }
+        promptCount = 0;
+        delayedCount = 0;
+    }
+
+    public boolean isFull(int groupCount) {
+        return groupCount >= maxGroups;
+    }
+}

@@ -49,7 +49,7 @@ public record NodeSettings(String nodeName, String address, Timing timing, Capac
     /**
      * Memory bounds.
      *
-     * @param maxCachedGroups idle groups above this count leave the heap
+     * @param maxCachedGroups bounds the unpinned groups on the heap; four times as many headers are cached off it
      * @param maxBufferedBytes bounds each of: admitted requests, log entries on the heap, and unwritten batches
      * @param maxRedoBytes the WAL bytes after which a changed group is written to the store; bounds restart time
      * @param watchHistoryBytes the size of the off-heap buffer of recent changes that watches resume from

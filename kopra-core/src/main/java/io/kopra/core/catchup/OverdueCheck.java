@@ -33,7 +33,9 @@ public final class OverdueCheck {
     /** Called once per tick. */
     public void runDueChecks() {
         long nowNanos = context.getNowNanos();
-        while (!checks.isEmpty() && checks.element().dueNanos() <= nowNanos) {
+        while (!checks.isEmpty()
+                && (checks.element().dueNanos() <= nowNanos
+                        || checks.element().replica().getWorkKinds() == 0)) {
             Check check = checks.remove();
             Replica replica = check.replica();
             replica.getActivity().isAwaitingCheck = false;

@@ -48,12 +48,13 @@ public final class ChangeLog {
             Mark accept,
             int readerSites,
             @Nullable Activity activity) {
-        boolean isHeldBy(int site) {
-            Mark held = activity == null ? null : activity.heldAccept;
-            return held != null
-                    && activity != null
-                    && SiteSets.contains(activity.heldSites, site)
-                    && Ballots.selectHigherMark(held, accept).equals(held);
+        int getHeldSites() {
+            return activity != null
+                            && activity.heldAccept != null
+                            && Ballots.selectHigherMark(activity.heldAccept, accept)
+                                    .equals(activity.heldAccept)
+                    ? activity.heldSites
+                    : 0;
         }
 
         ListedChange toListedChange() {
@@ -143,29 +144,48 @@ public final class ChangeLog {
                 : recentAccepts.getLast().sequence();
     }
 
-    /** Moves the accepts that are older than the settle time to the stored lists. Called once per tick. */
+    /** Settles the accepts that every peer holds or that are older than the settle time. Called once per tick. */
     public void settleAccepts() {
-        long cutoffNanos = context.getNowNanos() - context.getIntervals().getSettleNanos();
-        if (isSettling || recentAccepts.isEmpty() || recentAccepts.element().loggedNanos() > cutoffNanos) {
+        long sequence = isSettling ? 0 : findSettleableSequence();
+        if (sequence <= settledSequence) {
             return;
         }
         Map<Integer, Map<String, ListedChange>> changesByMember = new TreeMap<>();
-        long sequence = 0;
         for (RecentAccept accept : recentAccepts) {
-            if (accept.loggedNanos() > cutoffNanos && accept.sequence() > sequence) {
+            if (accept.sequence() > sequence) {
                 break;
             }
-            sequence = accept.sequence();
             VoterSet voters = context.topology().findVoters(accept.shard());
-            for (int site = 0; voters != null && site < voters.getSiteCount(); site++) {
-                if (site != context.getSite() && !accept.isHeldBy(site)) {
-                    changesByMember
-                            .computeIfAbsent(voters.getMemberId(site), _ -> new LinkedHashMap<>())
-                            .put(accept.groupId(), accept.toListedChange());
-                }
+            for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
+                changesByMember
+                        .computeIfAbsent(
+                                voters.getMemberId(Integer.numberOfTrailingZeros(sites)), _ -> new LinkedHashMap<>())
+                        .put(accept.groupId(), accept.toListedChange());
             }
         }
         storeLists(changesByMember, sequence);
+    }
+
+    /** Returns the last batch before the first accept that a peer may still come to hold, or 0 if there is none. */
+    private long findSettleableSequence() {
+        long cutoffNanos = context.getNowNanos() - context.getIntervals().getSettleNanos();
+        long sequence = 0;
+        long previousSequence = 0;
+        for (RecentAccept accept : recentAccepts) {
+            if (accept.sequence() > sequence) {
+                previousSequence = sequence;
+                sequence = accept.sequence();
+            }
+            if (accept.loggedNanos() > cutoffNanos && findMissingSites(accept) != 0) {
+                return previousSequence;
+            }
+        }
+        return sequence;
+    }
+
+    private int findMissingSites(RecentAccept accept) {
+        int allSites = SiteSets.of(context.topology().getSiteCount()) - 1;
+        return SiteSets.remove(allSites & ~accept.getHeldSites(), context.getSite());
     }
 
     private void storeLists(Map<Integer, Map<String, ListedChange>> changesByMember, long sequence) {
@@ -209,7 +229,7 @@ public final class ChangeLog {
         VoterSet voters = context.topology().findVoters(accept.shard());
         return voters != null
                 && voters.getMemberId(peer.getSite()) == peer.getMemberId()
-                && !accept.isHeldBy(peer.getSite());
+                && !SiteSets.contains(accept.getHeldSites(), peer.getSite());
     }
 
     /** Returns whether the store may hold changes for the peer after {@code cursor}. */

@@ -71,6 +71,14 @@ public final class Replica {
     // Maintained by ReplicaCache.
     long lastSequence;
     long dirtySequence;
+
+    @Nullable
+    Replica olderDirty;
+
+    @Nullable
+    Replica newerDirty;
+
+    long nextVisitNanos;
     int pinCount;
     boolean isReferenced;
     boolean isChanged;

@@ -5,6 +5,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.runtime.EventCounts;
@@ -37,7 +38,10 @@ public final class ReplicaCache {
 
     private static final int MAX_WAITING_ACTIONS = 100_000;
 
-    private record DirtyReplica(Replica replica, long sequence) {}
+    /** Idle replicas leave the heap once it holds this fraction of its limit, so that they are collected young. */
+    private static final int IDLE_LIMIT_DIVISOR = 128;
+
+    private static final int HEADERS_PER_CACHED_GROUP = 4;
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -46,8 +50,9 @@ public final class ReplicaCache {
     private final Map<String, List<Consumer<Replica>>> loadingGroups = new HashMap<>();
     /** Every cached replica that is not being evicted, in second-chance order. */
     private final ArrayDeque<Replica> evictionQueue = new ArrayDeque<>();
-    /** In order of first change. An element is obsolete if its replica has been written back since. */
-    private final ArrayDeque<DirtyReplica> dirtyQueue = new ArrayDeque<>();
+
+    private final DirtyList dirtyReplicas = new DirtyList();
+    private final HeaderCache headers;
 
     private final ArrayDeque<Replica> changedReplicas = new ArrayDeque<>();
     private final List<Replica> requestedWriteBacks = new ArrayList<>();
@@ -64,11 +69,13 @@ public final class ReplicaCache {
         this.runtime = runtime;
         this.topology = topology;
         this.batches = batches;
+        headers = new HeaderCache(
+                HEADERS_PER_CACHED_GROUP * runtime.settings().capacity().maxCachedGroups());
         behindCounts = new long[topology.getShardMap().getShardsCount()];
         recovered.behindCounts().forEach((shard, count) -> behindCounts[shard] = count);
         for (Replica replica : recovered.dirtyReplicas()) {
             insertReplica(replica);
-            dirtyQueue.add(new DirtyReplica(replica, replica.dirtySequence));
+            dirtyReplicas.addReplica(replica, replica.dirtySequence);
         }
     }
 
@@ -88,12 +95,19 @@ public final class ReplicaCache {
         return waitingActionCount > MAX_WAITING_ACTIONS;
     }
 
-    /** Returns the group's replica if it is cached. */
+    /** Returns the group's replica if that needs no store read. */
     public @Nullable Replica findReplica(String groupId) {
         Replica replica = replicas.get(groupId);
         if (replica != null) {
             replica.isReferenced = true;
+            return replica;
         }
+        GroupHeader header = headers.findHeader(groupId);
+        if (header == null || header.getLastPosition() > header.getCommitPosition()) {
+            return null;
+        }
+        replica = ReplicaCodec.decodeReplica(header, groupId, topology.computeShard(groupId), topology.getSite());
+        insertReplica(replica);
         return replica;
     }
 
@@ -125,6 +139,9 @@ public final class ReplicaCache {
         runtime.queryStore(snapshot -> ReplicaCodec.loadReplica(snapshot, groupId, shard, site), replica -> {
             loadingGroups.remove(groupId);
             waitingActionCount -= actions.size();
+            if (replica.lastSequence > 0) {
+                cacheHeader(replica);
+            }
             insertReplica(replica);
             actions.forEach(action -> action.accept(replica));
         });
@@ -144,7 +161,7 @@ public final class ReplicaCache {
         }
         for (Replica replica : candidates) {
             if (idleShards.get(replica.getShard())) {
-                replica.dirtySequence = 0;
+                dirtyReplicas.removeReplica(replica);
                 replicas.remove(replica.getGroupId());
             }
         }
@@ -152,6 +169,7 @@ public final class ReplicaCache {
             behindCounts[shard] = 0;
             batches.saveDroppedShard(shard);
         });
+        headers.clearHeaders();
         droppingShards.or(idleShards);
         batches.runAfterWrite(() -> {
             // Evictions that were under way have ended by now, so none can return a dropped replica to the queue.
@@ -163,7 +181,19 @@ public final class ReplicaCache {
 
     private void insertReplica(Replica replica) {
         replicas.put(replica.getGroupId(), replica);
+        queueForEviction(replica, runtime.getNowNanos());
+    }
+
+    private void queueForEviction(Replica replica, long nowNanos) {
+        replica.nextVisitNanos = nowNanos + runtime.intervals().getTickNanos();
         evictionQueue.add(replica);
+    }
+
+    private ByteString cacheHeader(Replica replica) {
+        ByteString header =
+                ReplicaCodec.createHeader(replica, replica.lastSequence).toByteString();
+        headers.putHeader(replica.getGroupId(), header);
+        return header;
     }
 
     /** Applies {@code record} to the replica, and appends it to the open batch. */
@@ -175,8 +205,7 @@ public final class ReplicaCache {
         batches.appendRecord(built);
         replica.lastSequence = batches.getOpenSequence();
         if (replica.dirtySequence == 0) {
-            replica.dirtySequence = replica.lastSequence;
-            dirtyQueue.add(new DirtyReplica(replica, replica.dirtySequence));
+            dirtyReplicas.addReplica(replica, replica.lastSequence);
         }
         markChanged(replica);
     }
@@ -233,8 +262,8 @@ public final class ReplicaCache {
     }
 
     private void awaitWriteBack(long sequence, Runnable onStored) {
-        DirtyReplica oldest = dirtyQueue.peek();
-        boolean isWrittenBack = oldest == null || oldest.sequence() > sequence;
+        Replica oldest = dirtyReplicas.peekOldest();
+        boolean isWrittenBack = oldest == null || oldest.dirtySequence > sequence;
         batches.runAfterWrite(isWrittenBack ? onStored : () -> awaitWriteBack(sequence, onStored));
     }
 
@@ -274,45 +303,49 @@ public final class ReplicaCache {
         }
         requestedWriteBacks.forEach(this::writeBack);
         requestedWriteBacks.clear();
-        for (int count = 0; !dirtyQueue.isEmpty() && count < MAX_WRITE_BACKS_PER_BATCH; ) {
-            DirtyReplica oldest = dirtyQueue.element();
-            if (oldest.replica().dirtySequence == oldest.sequence()) {
-                if (oldest.sequence() > batches.getExpiredSequence()) {
-                    break;
-                }
-                writeBack(oldest.replica());
-                count++;
-            }
-            dirtyQueue.remove();
+        Replica oldest = dirtyReplicas.peekOldest();
+        for (int count = 0;
+                oldest != null
+                        && oldest.dirtySequence <= batches.getExpiredSequence()
+                        && count < MAX_WRITE_BACKS_PER_BATCH;
+                count++) {
+            writeBack(oldest);
+            oldest = dirtyReplicas.peekOldest();
         }
-        DirtyReplica oldest = dirtyQueue.peek();
-        batches.submitBatch(oldest == null ? neededSequence : Math.min(neededSequence, oldest.sequence()));
+        batches.submitBatch(oldest == null ? neededSequence : Math.min(neededSequence, oldest.dirtySequence));
     }
 
     private void writeBack(Replica replica) {
-        if (replica.dirtySequence == 0) {
+        if (!dirtyReplicas.removeReplica(replica)) {
             return;
         }
         runtime.events().countEvent(EventCounts.Event.WRITTEN_HEADERS);
-        replica.dirtySequence = 0;
         replica.lastSequence = batches.getOpenSequence();
-        ReplicaCodec.storeReplica(replica, replica.lastSequence, batches.getOpenWrites());
+        ReplicaCodec.storeReplica(replica, cacheHeader(replica), batches.getOpenWrites());
         if (replica.heapEntries != null) {
             long storedCommitPosition = replica.commitPosition;
             batches.runAfterWrite(() -> replica.dropHeapEntries(storedCommitPosition));
-        } else if (replica.activity != null && replica.activity.forwardedReadCounts == null && !replica.isPinned()) {
-            replica.activity = null;
         }
     }
 
     private void evictReplicas(boolean canWriteBack) {
         int maxCachedGroups = runtime.settings().capacity().maxCachedGroups();
         int visitCount = Math.min(evictionQueue.size(), 4 * MAX_WRITE_BACKS_PER_BATCH);
-        for (; visitCount > 0 && evictionQueue.size() > maxCachedGroups; visitCount--) {
+        long nowNanos = runtime.getNowNanos();
+        for (; visitCount > 0 && evictionQueue.size() > maxCachedGroups / IDLE_LIMIT_DIVISOR; visitCount--) {
             Replica replica = evictionQueue.element();
-            if (replica.isReferenced || replica.isPinned() || replica.isChanged) {
+            boolean isFull = evictionQueue.size() > maxCachedGroups;
+            if (!isFull && nowNanos < replica.nextVisitNanos) {
+                return;
+            }
+            // A replica whose entries are about to be stable would only write them to the store and delete them again.
+            boolean isSettling = !isFull
+                    && replica.activity != null
+                    && replica.activity.isAwaitingCheck
+                    && replica.getWorkKinds() != 0;
+            if (replica.isReferenced || replica.isPinned() || replica.isChanged || isSettling) {
                 replica.isReferenced = false;
-                evictionQueue.add(evictionQueue.remove());
+                queueForEviction(evictionQueue.remove(), nowNanos);
             } else if (isStored(replica)) {
                 replicas.remove(evictionQueue.remove().getGroupId());
             } else if (canWriteBack) {
@@ -329,7 +362,7 @@ public final class ReplicaCache {
         if (isStored(replica) && !replica.isReferenced && !replica.isPinned() && !replica.isChanged) {
             replicas.remove(replica.getGroupId());
         } else {
-            evictionQueue.add(replica);
+            queueForEviction(replica, runtime.getNowNanos());
         }
     }
 

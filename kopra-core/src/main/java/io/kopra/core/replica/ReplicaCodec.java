@@ -18,13 +18,23 @@ public final class ReplicaCodec {
 
     /** Reads a replica with its tail. A group that the store lacks is at position 0. Blocks. */
     public static Replica loadReplica(StoreSnapshot snapshot, String groupId, int shard, int site) {
-        Replica replica = new Replica(groupId, shard, site);
-        ByteString groupKey = replica.createGroupKey();
+        ByteString groupKey = StoreKeys.createGroupKey(shard, groupId);
         ByteString encodedHeader = snapshot.getValue(Table.HEADERS, groupKey);
         if (encodedHeader == null) {
-            return replica;
+            return new Replica(groupId, shard, site);
         }
-        GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader);
+        Replica replica =
+                decodeReplica(StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader), groupId, shard, site);
+        if (replica.hasTail()) {
+            replica.heapEntries =
+                    loadEntries(snapshot, groupKey, replica.commitPosition + 1, replica.lastPosition, Long.MAX_VALUE);
+        }
+        return replica;
+    }
+
+    /** Returns the replica of a stored header, without the entries of its tail. */
+    static Replica decodeReplica(GroupHeader header, String groupId, int shard, int site) {
+        Replica replica = new Replica(groupId, shard, site);
         replica.lastSequence = header.getSequence();
         replica.acceptedBallot = header.getAcceptedBallot();
         replica.promisedBallot = getPromisedBallot(header);
@@ -35,10 +45,6 @@ public final class ReplicaCodec {
         replica.hasRows = !header.getLacksRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
-        if (replica.hasTail()) {
-            replica.heapEntries =
-                    loadEntries(snapshot, groupKey, replica.commitPosition + 1, replica.lastPosition, Long.MAX_VALUE);
-        }
         noteStored(replica);
         return replica;
     }
@@ -60,11 +66,10 @@ public final class ReplicaCodec {
         return entries;
     }
 
-    /** Appends the writes that bring the stored header, entries and work index up to date as of {@code sequence}. */
-    static void storeReplica(Replica replica, long sequence, List<StoreWrite> writes) {
+    /** Appends the writes that bring the stored header, entries and work index up to date. */
+    static void storeReplica(Replica replica, ByteString header, List<StoreWrite> writes) {
         ByteString groupKey = replica.createGroupKey();
-        writes.add(new StoreWrite.Put(
-                Table.HEADERS, groupKey, createHeader(replica, sequence).toByteString()));
+        writes.add(new StoreWrite.Put(Table.HEADERS, groupKey, header));
         deleteEntries(groupKey, replica.storedStart, Math.min(replica.stablePosition, replica.storedEnd), writes);
         deleteEntries(groupKey, replica.lastPosition, replica.storedEnd, writes);
         long firstUnstored = Math.max(replica.stablePosition, replica.storedValidEnd) + 1;

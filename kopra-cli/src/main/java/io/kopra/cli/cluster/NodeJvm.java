@@ -64,10 +64,15 @@ public record NodeJvm(long memoryBytes, int processorCount) {
         if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
             options.add("-Xmx%dm".formatted(heapBytes / MIB));
             options.add("-Xms%dm".formatted((isHeapSmall ? heapBytes / 4 : heapBytes) / MIB));
+            if (!isHeapSmall) {
+                // What survives a collection is the work in flight, whatever the interval. A pause goal would shrink
+                // the young generation, and so copy the same amount more often (journal/speed.md).
+                options.add("-Xmn%dm".formatted(heapBytes * 2 / 5 / MIB));
+                options.add("-XX:+UseTransparentHugePages");
+            }
         }
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(
-                    isHeapSmall ? List.of("-XX:+UseSerialGC") : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15"));
+            options.add(isHeapSmall ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
         }
         options.addAll(overrides);
         return options;

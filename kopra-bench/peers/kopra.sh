@@ -14,6 +14,9 @@ export KOPRA_JAVA_OPTIONS="-Xms8g -Xmx8g ${KOPRA_JAVA_OPTIONS:-}"
 for site in 1 2 3 4 5; do
     start_server "$site" "$distribution_directory/bin/kopra" start --config "$run_directory/node$site.yaml"
 done
+for site in 1 2 3 4 5; do
+    wait_until 60 grep -q 'Listening on' "$run_directory/server$site.log"
+done
 run_at_site 0 "$distribution_directory/bin/kopra" init --config "$run_directory/client.yaml" --timeout 60
 
 DRIVER_OPTIONS="-DkopraConfig=$run_directory/client.yaml -DfullReplicaCount=${FULL_REPLICA_COUNT:-3} ${DRIVER_OPTIONS:-}"

@@ -41,6 +41,9 @@ final class OutageDriver implements AutoCloseable {
                 .filter(member -> member.getSite() == site)
                 .count();
         this.observer = new OutageObserver(site, siteName, (int) nodeCount, recorder, findings);
+        if (options.isCutExternal) {
+            observer.expectLateDetection();
+        }
         recorder.setFilter(observer);
     }
 

@@ -23,6 +23,7 @@ public final class OutageObserver implements Recorder.Filter {
     private volatile @Nullable Long isolatedNanos;
     private volatile @Nullable Long healNanos;
     private @Nullable Long caughtUpNanos;
+    private volatile boolean isDetectionLate;
     private long peakLaggingGroupCount;
 
     public OutageObserver(int site, String siteName, int siteNodeCount, Recorder recorder, Findings findings) {
@@ -31,6 +32,11 @@ public final class OutageObserver implements Recorder.Filter {
         this.siteName = siteName;
         this.siteNodeCount = siteNodeCount;
         this.recorder = recorder;
+    }
+
+    /** Counts stalls from the start of the measured time, because an external cut is detected after its stall ends. */
+    public void expectLateDetection() {
+        isDetectionLate = true;
     }
 
     /** Records the first cut and the first heal after it. */
@@ -70,10 +76,11 @@ public final class OutageObserver implements Recorder.Filter {
     @Override
     public boolean acceptTransaction(Arrival arrival, Outcome outcome, long latencyMicros) {
         Long healTime = healNanos;
-        if (cutNanos == null || (healTime != null && arrival.arrivalNanos() - healTime > 0)) {
+        if (healTime != null && arrival.arrivalNanos() - healTime > 0) {
             return true;
         }
-        if (arrival.clientSite() == site) {
+        boolean isCut = cutNanos != null;
+        if (isCut && arrival.clientSite() == site) {
             Long isolatedTime = isolatedNanos;
             if (outcome == Outcome.COMMITTED
                     && healTime == null
@@ -86,7 +93,9 @@ public final class OutageObserver implements Recorder.Filter {
             }
             return false;
         }
-        (arrival.homeSite() == site ? siteStallMicros : otherStallMicros).accumulate(latencyMicros);
+        if (isCut || (isDetectionLate && recorder.isMeasured(arrival.arrivalNanos()))) {
+            (arrival.homeSite() == site ? siteStallMicros : otherStallMicros).accumulate(latencyMicros);
+        }
         return true;
     }
 

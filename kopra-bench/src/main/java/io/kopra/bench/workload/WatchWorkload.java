@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** One watch for each of many groups on one node of the first site, and increments of a counter in a few of them. */
 final class WatchWorkload implements Workload {
     private static final int SITE = 0;
+    private static final int MAX_SETTLING_ROUNDS = 5;
+    private static final int MAX_SETTLING_MILLIS = 5_000;
+    private static final int GROUPS_PER_SETTLING_MILLI = 10;
     private static final Key COUNTER_KEY = Key.fromElements("counter");
     private static final ConditionalWrite INCREMENT =
             new ConditionalWriteBuilder().addLong(COUNTER_KEY, 1).build();
@@ -63,7 +66,7 @@ final class WatchWorkload implements Workload {
                         groupIds.size(),
                         group -> positions[group] =
                                 context.createGroup(groupIds.get(group), SITE, COUNTER_KEY, Counters.encodeCounter(0)));
-        heapBytesBefore = measureHeapBytes();
+        heapBytesBefore = measureSettledHeapBytes();
         IntStream.range(0, groupIds.size())
                 .forEach(group -> context.getSites()
                         .getClient(SITE)
@@ -140,6 +143,20 @@ final class WatchWorkload implements Workload {
             traffic.getFindings()
                     .reportViolation(groupId, "change %d of a watch has counter %d", expectedCounter, counter);
         }
+    }
+
+    /** Waits until the node has released the state of the load, whose release would otherwise offset the watches. */
+    private @Nullable Long measureSettledHeapBytes() throws InterruptedException {
+        Long heapBytes = measureHeapBytes();
+        for (int round = 0; round < MAX_SETTLING_ROUNDS && heapBytes != null; round++) {
+            long previousBytes = heapBytes;
+            Thread.sleep(Math.min(groupIds.size() / GROUPS_PER_SETTLING_MILLI, MAX_SETTLING_MILLIS));
+            heapBytes = measureHeapBytes();
+            if (heapBytes != null && heapBytes > 0.99 * previousBytes) {
+                break;
+            }
+        }
+        return heapBytes;
     }
 
     private @Nullable Long measureHeapBytes() {

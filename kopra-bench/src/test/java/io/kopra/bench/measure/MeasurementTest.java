@@ -118,6 +118,16 @@ class MeasurementTest {
                 .containsExactly("site e: a write was acknowledged without a majority");
     }
 
+    @Test
+    void countsStallThatEndedBeforeExternalCutWasDetected() {
+        OutageObserver observer = new OutageObserver(4, "e", 1, recorder, findings);
+        observer.expectLateDetection();
+        recorder.setFilter(observer);
+        recorder.recordSuccess(createArrival(SECOND, 0, 4), true, 3 * SECOND);
+        observer.observeSite(true, 4 * SECOND);
+        assertThat(observer.createReport(0).stallSeconds()).isEqualTo(2);
+    }
+
     /** Adds one status a second, except where the CPU time is -1. */
     private static void addSamples(CpuMeter meter, String nodeName, int... cpuSeconds) {
         for (int second = 0; second < cpuSeconds.length; second++) {

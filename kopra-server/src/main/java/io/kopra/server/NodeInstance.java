@@ -9,6 +9,7 @@ import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.Environment;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.IterationHandler;
 import io.kopra.server.loop.Priority;
 import io.kopra.server.loop.SystemClock;
 import io.kopra.server.observe.NodeMonitor;
@@ -38,7 +39,7 @@ import java.util.logging.Logger;
  * One {@link Node} with its storage, event loop and connections. After data loss the process replaces all of it, so no
  * callback, frame or request of the old node can reach the new one.
  */
-final class NodeInstance {
+final class NodeInstance implements IterationHandler {
     private static final Logger LOGGER = Logger.getLogger(NodeInstance.class.getName());
 
     private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -92,7 +93,7 @@ final class NodeInstance {
             storage.close();
             throw e;
         }
-        loop.start(this::finishIteration);
+        loop.start(this);
     }
 
     StorageStatistics getStorageStatistics() {
@@ -171,7 +172,13 @@ final class NodeInstance {
         }
     }
 
-    private long finishIteration() {
+    @Override
+    public void announceDelay(long endNanos) {
+        resources.getIoThreads().setNextIteration(endNanos);
+    }
+
+    @Override
+    public long finishIteration() {
         long dueNanos = node.finishIteration();
         publishShardMap();
         long nowNanos = SystemClock.INSTANCE.getMonotonicNanos();

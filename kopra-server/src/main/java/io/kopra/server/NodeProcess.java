@@ -2,6 +2,7 @@ package io.kopra.server;
 
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.observe.LogFormatter;
+import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -22,6 +23,8 @@ public final class NodeProcess {
      */
     public static void run(NodeConfig config) throws IOException, InterruptedException {
         LogFormatter.installHandler(config.nodeName());
+        // Netty's default records a stack trace for one buffer in 128, which took 4% of the I/O thread's time.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));

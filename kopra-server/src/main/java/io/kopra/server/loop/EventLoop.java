@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * The one thread that runs a node's protocol. An iteration runs queued events by {@link Priority}, waits briefly for
@@ -35,12 +34,12 @@ public final class EventLoop {
             .toList();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final AtomicReference<Wakers> wakers = new AtomicReference<>(Wakers.NONE);
-    private final long intervalNanos;
-    private final Pacer pacer;
+    private long intervalNanos;
+    private Pacer pacer;
     private final WorkerPool workers;
     private final Thread thread;
 
-    private LongSupplier finishIteration = () -> Long.MAX_VALUE;
+    private IterationHandler handler = () -> Long.MAX_VALUE;
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
@@ -63,9 +62,8 @@ public final class EventLoop {
                 .unstarted(this::runIterations);
     }
 
-    /** Starts the thread. {@code finishIteration} ends each iteration, and returns the time of the next due work. */
-    public void start(LongSupplier finishIteration) {
-        this.finishIteration = finishIteration;
+    public void start(IterationHandler handler) {
+        this.handler = handler;
         thread.start();
     }
 
@@ -121,7 +119,7 @@ public final class EventLoop {
             if (isStopped) {
                 return;
             }
-            long dueNanos = finishIteration.getAsLong();
+            long dueNanos = handler.finishIteration();
             if (isStopped) {
                 return;
             }
@@ -133,7 +131,20 @@ public final class EventLoop {
                 pacer.recordDelay(eventCount);
             }
             workers.dispatchJobs(getNanos());
-            wasDelayed = delayUntil(pacer.recordIteration(startNanos));
+            long nextStartNanos = pacer.recordIteration(startNanos);
+            PacingExperiment experiment = PacingExperiment.getCurrent();
+            if (experiment.intervalNanos() >= 0 && experiment.intervalNanos() != intervalNanos) {
+                intervalNanos = experiment.intervalNanos();
+                pacer = new Pacer(intervalNanos);
+            }
+            if (experiment.isFixed()) {
+                nextStartNanos = startNanos + intervalNanos;
+            }
+            wasDelayed = getNanos() < nextStartNanos;
+            handler.announceDelay(wasDelayed && experiment.pacesReads() ? nextStartNanos : 0);
+            if (wasDelayed) {
+                delayUntil(nextStartNanos);
+            }
             awaitWork(dueNanos);
         }
     }
@@ -167,9 +178,11 @@ public final class EventLoop {
 
     /** Lets the jobs of this iteration, and those that their results submit, finish before the flush. */
     private void awaitJobs(long deadlineNanos) {
-        for (long nowNanos = getNanos();
-                workers.hasJobsInRound() && nowNanos < deadlineNanos && !isStopped;
-                nowNanos = getNanos()) {
+        while (!isStopped) {
+            long nowNanos = getNanos();
+            if (!workers.hasJobsInRound() || nowNanos >= deadlineNanos) {
+                return;
+            }
             wakers.set(Wakers.WORKERS);
             workers.dispatchJobs(nowNanos);
             if (!workers.hasCallbacks()) {
@@ -180,15 +193,11 @@ public final class EventLoop {
         }
     }
 
-    private boolean delayUntil(long endNanos) {
-        if (getNanos() >= endNanos) {
-            return false;
-        }
+    private void delayUntil(long endNanos) {
         delayCount = Math.incrementExact(delayCount);
         for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
             LockSupport.parkNanos(this, remainingNanos);
         }
-        return true;
     }
 
     private void awaitWork(long dueNanos) {

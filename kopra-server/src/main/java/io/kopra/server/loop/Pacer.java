@@ -9,10 +9,15 @@ final class Pacer {
     /** Covers the iterations of two or three writes that arrive together at an idle node. */
     static final int BURST_ITERATIONS = 16;
 
+    /** Random arrivals often leave one delay without a batch, and seldom this many in a row. */
+    static final int MIN_EMPTY_DELAYS = 4;
+
     private final long intervalNanos;
 
     /** The time at which the bucket is full again. */
     private long refilledNanos;
+
+    private long emptyDelayCount;
 
     Pacer(long intervalNanos) {
         this.intervalNanos = intervalNanos;
@@ -26,11 +31,12 @@ final class Pacer {
     }
 
     /**
-     * Reports how many events arrived during a delay. One event is no batch: its sender waits for each response before
-     * it sends again, so delays only slow it down.
+     * Reports how many events arrived during a delay. If that is at most one each time, a client waits for each
+     * response before it sends again, and delays only slow it down.
      */
     void recordDelay(int eventCount) {
-        if (eventCount <= 1) {
+        emptyDelayCount = eventCount <= 1 ? emptyDelayCount + 1 : 0;
+        if (emptyDelayCount >= PacingExperiment.getCurrent().minEmptyDelays()) {
             refilledNanos = 0;
         }
     }

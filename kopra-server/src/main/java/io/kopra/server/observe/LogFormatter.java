@@ -2,6 +2,7 @@ package io.kopra.server.observe;
 
 import com.google.common.base.Throwables;
 import com.google.gson.JsonObject;
+import java.util.Objects;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.Formatter;
 import java.util.logging.LogManager;
@@ -36,7 +37,7 @@ public final class LogFormatter extends Formatter {
         line.addProperty("time", logRecord.getInstant().toString());
         line.addProperty("level", logRecord.getLevel().getName());
         line.addProperty("node", nodeName);
-        line.addProperty("logger", logRecord.getLoggerName());
+        line.addProperty("logger", Objects.requireNonNullElse(logRecord.getLoggerName(), "io.kopra.server"));
         line.addProperty("message", formatMessage(logRecord));
         if (logRecord.getThrown() != null) {
             line.addProperty("exception", Throwables.getStackTraceAsString(logRecord.getThrown()));

@@ -30,8 +30,13 @@ class PacerTest {
     }
 
     @Test
-    void allowsAnotherBurstAfterADelayThatBatchedNothing() {
+    void allowsAnotherBurstAfterConsecutiveDelaysThatBatchedNothing() {
         countUndelayedIterations(START_NANOS);
+
+        for (int index = 1; index < Pacer.MIN_EMPTY_DELAYS; index++) {
+            pacer.recordDelay(1);
+        }
+        assertThat(countUndelayedIterations(START_NANOS)).isEqualTo(1);
 
         pacer.recordDelay(1);
 

@@ -14,6 +14,7 @@ import io.kopra.cli.command.DeployCommand;
 import io.kopra.cli.command.GetCommand;
 import io.kopra.cli.command.GroupCommand;
 import io.kopra.cli.command.InitCommand;
+import io.kopra.cli.command.NodeCommand;
 import io.kopra.cli.command.PutCommand;
 import io.kopra.cli.command.ScanCommand;
 import io.kopra.cli.command.StartCommand;
@@ -56,6 +57,7 @@ public final class Main {
             CertCommand.class,
             StartCommand.class,
             InitCommand.class,
+            NodeCommand.class,
             BackupCommand.class,
             BenchCommand.class,
             BenchMergeCommand.class,

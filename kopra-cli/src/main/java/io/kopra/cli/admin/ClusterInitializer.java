@@ -36,7 +36,7 @@ import java.util.UUID;
 public final class ClusterInitializer {
     /** The shape of the new cluster. {@code addressesBySite} lists every node. */
     public record Layout(Map<String, List<String>> addressesBySite, Set<String> witnessOnlySites, int shardCount) {
-        public static final int MAX_SHARD_COUNT = 65_536;
+        public static final int MAX_SHARD_COUNT = ShardMaps.MAX_SHARD_COUNT;
 
         public Layout {
             checkArgument(

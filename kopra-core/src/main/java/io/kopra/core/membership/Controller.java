@@ -45,7 +45,7 @@ final class Controller {
         ShardMap shardMap = context.topology().getShardMap();
         if (inspectedVersion != shardMap.getVersion()) {
             inspectedVersion = shardMap.getVersion();
-            isSettled = MapPlanner.isSettled(shardMap);
+            isSettled = ShardMaps.isSettled(shardMap);
         }
         needsPlan |= monitor.tryProbeMembers(isSettled);
         if (!isUpdating && (needsRead || (needsPlan && !planMap(shardMap).equals(shardMap)))) {
@@ -82,8 +82,7 @@ final class Controller {
         int memberId = context.topology().getMemberId();
         updateMap(
                 shardMap -> OperatorChanges.applyChange(shardMap, change, memberId),
-                change.hasDeclareLost()
-                        && OperatorChanges.needsTakeover(context.topology().getShardMap(), change),
+                ShardMaps.needsTakeover(context.topology().getShardMap(), change),
                 onFinished);
     }
 

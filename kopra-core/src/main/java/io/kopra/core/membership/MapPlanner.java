@@ -39,23 +39,6 @@ final class MapPlanner {
         return planner.editor.buildMap();
     }
 
-    /** Returns whether every shard has its intended voters, so that only a failure or an operator calls for a change. */
-    static boolean isSettled(ShardMap shardMap) {
-        for (Member member : shardMap.getMembersList()) {
-            if (member.getState() == MemberState.INVITED || member.getState() == MemberState.LEAVING) {
-                return false;
-            }
-            for (int offset = 0; offset < member.getShardCount(); offset++) {
-                Shard shard = shardMap.getShards(member.getFirstShard() + offset);
-                if (ShardRecords.getVoterId(shard, member.getSite()) != member.getMemberId()) {
-                    return false;
-                }
-            }
-        }
-        return planMap(shardMap, new Observations(Map.of(), Set.of(), Set.of(), Map.of()))
-                .equals(shardMap);
-    }
-
     private void finishJoins() {
         for (int index = 0; index < shardMap.getShardsCount(); index++) {
             Shard shard = shardMap.getShards(index);

@@ -17,6 +17,8 @@ record Observations(
         Set<Integer> downIds,
         Set<Integer> deadIds,
         Map<Integer, Long> admissionTokens) {
+    static final Observations NONE = new Observations(Map.of(), Set.of(), Set.of(), Map.of());
+
     boolean isLive(int memberId) {
         return liveReports.containsKey(memberId);
     }

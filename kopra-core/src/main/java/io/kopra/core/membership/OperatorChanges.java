@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import com.google.errorprone.annotations.FormatMethod;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
@@ -33,7 +34,7 @@ final class OperatorChanges {
      * @throws KopraException with {@code INVALID_REQUEST} and the reason, if the change is refused
      */
     static ShardMap applyChange(ShardMap shardMap, MembershipChange change, int executorId) {
-        boolean isForced = shardMap.getRecoveryMemberId() != executorId && needsTakeover(shardMap, change);
+        boolean isForced = shardMap.getRecoveryMemberId() != executorId && ShardMaps.needsTakeover(shardMap, change);
         OperatorChanges changes =
                 new OperatorChanges(shardMap, change, shardMap.getVersion() + (isForced ? FORCED_VERSION_STEP : 1));
         switch (change.getKindCase()) {
@@ -41,28 +42,13 @@ final class OperatorChanges {
             case DRAIN -> changes.retireNode(change.getDrain(), MemberState.DRAINING);
             case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
             case REPLACE -> changes.replaceNode(change.getReplace());
-            case DECLARE_LOST -> changes.declareLost(getLostIds(change), executorId);
+            case DECLARE_LOST -> changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId);
             case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
         }
         if (isForced) {
             changes.editor.setRecoveryMemberId(executorId);
         }
         return changes.editor.buildMap();
-    }
-
-    /** Returns whether {@code change} declares lost the members that would have to commit it. */
-    static boolean needsTakeover(ShardMap shardMap, MembershipChange change) {
-        Set<Integer> lostIds = getLostIds(change);
-        if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
-            return lostIds.contains(shardMap.getRecoveryMemberId());
-        }
-        Shard systemShard = ShardRecords.getSystemShard(shardMap);
-        return ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id))
-                < ShardRecords.getMajority(systemShard);
-    }
-
-    private static Set<Integer> getLostIds(MembershipChange change) {
-        return Set.copyOf(change.getDeclareLost().getMemberIdsList());
     }
 
     private void addNode(Member node) {
@@ -199,7 +185,7 @@ final class OperatorChanges {
         return member;
     }
 
-    @com.google.errorprone.annotations.FormatMethod
+    @FormatMethod
     private static KopraException createRefusal(String format, Object... arguments) {
         return new KopraException(ErrorCode.INVALID_REQUEST, String.format(format, arguments));
     }

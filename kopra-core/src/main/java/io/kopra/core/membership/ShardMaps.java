@@ -9,8 +9,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Creates the first shard map of a cluster. */
+/** Creates the first shard map of a cluster, and tells operators how far a change to it has got. */
 public final class ShardMaps {
+    /** The map is one value of the system group, also while every shard is moving. */
+    public static final int MAX_SHARD_COUNT = 8192;
+
     private static final Set<Integer> SITE_COUNTS = Set.of(1, 3, 5);
 
     private ShardMaps() {}
@@ -24,6 +27,9 @@ public final class ShardMaps {
      */
     public static ShardMap createShardMap(String clusterId, List<Site> sites, List<Member> nodes, int shardCount) {
         validateSites(sites);
+        if (shardCount > MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException("The shard count is %d, above the limit of %d".formatted(shardCount, MAX_SHARD_COUNT));
+        }
         requireDistinct("node name", nodes, Member::getNodeName);
         requireDistinct("node address", nodes, Member::getAddress);
         ShardMap.Builder shardMap =
@@ -42,6 +48,37 @@ public final class ShardMaps {
             assignShards(shardMap, site);
         }
         return shardMap.setLastMemberId(nodes.size()).build();
+    }
+
+    /** Returns whether every shard has its intended voters, so that only a failure or an operator calls for a change. */
+    public static boolean isSettled(ShardMap shardMap) {
+        return countPendingMoves(shardMap) == 0
+                && shardMap.getMembersList().stream()
+                        .map(Member::getState)
+                        .noneMatch(state -> state == MemberState.INVITED || state == MemberState.LEAVING)
+                && MapPlanner.planMap(shardMap, Observations.NONE).equals(shardMap);
+    }
+
+    /** Returns how many shard replicas do not yet vote at the member whose range contains them. */
+    public static long countPendingMoves(ShardMap shardMap) {
+        return shardMap.getMembersList().stream()
+                .mapToLong(member -> shardMap.getShardsList()
+                        .subList(member.getFirstShard(), member.getFirstShard() + member.getShardCount())
+                        .stream()
+                        .filter(shard -> ShardRecords.getVoterId(shard, member.getSite()) != member.getMemberId())
+                        .count())
+                .sum();
+    }
+
+    /** Returns whether {@code change} declares lost the members that would have to commit it. */
+    public static boolean needsTakeover(ShardMap shardMap, MembershipChange change) {
+        List<Integer> lostIds = change.getDeclareLost().getMemberIdsList();
+        if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
+            return lostIds.contains(shardMap.getRecoveryMemberId());
+        }
+        Shard systemShard = ShardRecords.getSystemShard(shardMap);
+        return !lostIds.isEmpty()
+                && ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id)) < ShardRecords.getMajority(systemShard);
     }
 
     private static void assignShards(ShardMap.Builder shardMap, int site) {

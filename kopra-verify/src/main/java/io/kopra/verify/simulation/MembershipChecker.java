@@ -54,13 +54,10 @@ final class MembershipChecker {
     /** A lost disk during a move can leave the system shard all its data but too few voters. That needs the operator. */
     private void recoverSystemShardIfStuck(ShardMap shardMap) {
         List<Integer> lostIds = cluster.getMembership().listLostMemberIds();
-        Shard systemShard = ShardRecords.getSystemShard(shardMap);
-        if (shardMap.getRecoveryMemberId() == 0
-                && ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id))
-                        < ShardRecords.getMajority(systemShard)) {
-            MembershipChange change = MembershipChange.newBuilder()
-                    .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds))
-                    .build();
+        MembershipChange change = MembershipChange.newBuilder()
+                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds))
+                .build();
+        if (ShardMaps.needsTakeover(shardMap, change)) {
             cluster.getObserver().onNotice("the operator declares members %s lost".formatted(lostIds));
             cluster.getMachines().stream()
                     .filter(machine -> isRunning(machine, shardMap))

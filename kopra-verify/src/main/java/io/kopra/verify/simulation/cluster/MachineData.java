@@ -161,7 +161,9 @@ public final class MachineData {
 
     /** Sets the data aside and restarts the node, as the server does. */
     void handleDataLoss(String reason) {
-        if (isIntact() && !cluster.isRetiring(machine)) {
+        boolean isRetired = cluster.isRetiring(machine)
+                && ShardRecords.findMemberById(cluster.getMembership().getLatestMap(), getMemberId()) == null;
+        if (isIntact() && !isRetired) {
             throw new Violation(
                     "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));
         }

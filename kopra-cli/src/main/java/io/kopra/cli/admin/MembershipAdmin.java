@@ -1,0 +1,164 @@
+package io.kopra.cli.admin;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.cli.framework.CommandException;
+import io.kopra.client.AdminClient;
+import io.kopra.client.AdminClient.NodeResult;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+
+/** Submits changes to a cluster's members, and follows their progress. */
+public final class MembershipAdmin {
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(300);
+
+    /** The newest map that any member has, and the status of each member that answered, by member id. */
+    public record View(ShardMap shardMap, Map<Integer, NodeStatus> statuses) {
+        /** Returns whether the node at the member's address has that member's data. */
+        public boolean hasData(Member member) {
+            return getStatus(member).getMemberId() == member.getMemberId();
+        }
+
+        public boolean isRunning(Member member) {
+            return hasData(member) && getStatus(member).getState() == NodeState.RUNNING;
+        }
+
+        public NodeStatus getStatus(Member member) {
+            return statuses.getOrDefault(member.getMemberId(), NodeStatus.getDefaultInstance());
+        }
+    }
+
+    private final AdminClient admin;
+    private final Duration timeout;
+
+    public MembershipAdmin(AdminClient admin, Duration timeout) {
+        this.admin = admin;
+        this.timeout = timeout;
+    }
+
+    public View fetchView() throws InterruptedException {
+        ShardMap shardMap = ShardMapReader.fetchShardMap(admin, timeout);
+        Map<Integer, NodeStatus> statuses = new HashMap<>();
+        Member newest = null;
+        long newestVersion = shardMap.getVersion();
+        for (NodeResult<NodeStatus> result : admin.getStatuses(shardMap, NODE_TIMEOUT)) {
+            NodeStatus status = result.value();
+            if (status != null && status.getShardMapVersion() > newestVersion) {
+                newest = result.member();
+                newestVersion = status.getShardMapVersion();
+            }
+            statuses.compute(result.member().getMemberId(), (_, _) -> status);
+        }
+        if (newest != null) {
+            shardMap = awaitCall(admin.fetchShardMap(newest.getAddress(), timeout));
+            admin.getStatuses(shardMap, NODE_TIMEOUT)
+                    .forEach(result -> statuses.compute(result.member().getMemberId(), (_, _) -> result.value()));
+        }
+        return new View(shardMap, statuses);
+    }
+
+    /** Returns the name of the node at {@code address}, which must be empty or already a member of this cluster. */
+    public String fetchNewNodeName(View view, String address) throws InterruptedException {
+        NodeStatus status = awaitCall(admin.getStatus(address, timeout));
+        if (status.getState() != NodeState.EMPTY
+                && !status.getClusterId().equals(view.shardMap().getClusterId())) {
+            throw new CommandException(
+                    "CLUSTER_MISMATCH",
+                    "Node %s at %s belongs to cluster %s".formatted(status.getNodeName(), address, status.getClusterId()));
+        }
+        return status.getNodeName();
+    }
+
+    /** Commits {@code change} through a running member, retrying until the timeout, and returns the resulting map. */
+    public ShardMap submitChange(View firstView, MembershipChange.Builder change) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (View view = firstView; ; view = fetchView()) {
+            try {
+                return sendChange(view, change);
+            } catch (KopraException e) {
+                if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+                if (System.nanoTime() > deadlineNanos) {
+                    throw new KopraException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "The change is not known to be committed; repeating the command is safe. "
+                                    + e.getError().getMessage());
+                }
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private ShardMap sendChange(View view, MembershipChange.Builder change) throws InterruptedException {
+        List<Member> members = view.shardMap().getMembersList();
+        change.clearDownMemberIds();
+        members.stream()
+                .filter(member -> !view.isRunning(member))
+                .forEach(member -> change.addDownMemberIds(member.getMemberId()));
+        if (change.hasDeclareLost()) {
+            // A survivor that has restarted waits for the lost members, until it too is told of them.
+            admin.callMembers(
+                    members.stream()
+                            .filter(member -> view.getStatus(member).getState() == NodeState.STARTING)
+                            .toList(),
+                    address -> callNode(address, change));
+        }
+        return awaitCall(callNode(chooseExecutor(view, change).getAddress(), change));
+    }
+
+    /** Without a majority the executor decides alone, so every attempt must choose the same one, with the newest map. */
+    private static Member chooseExecutor(View view, MembershipChange.Builder change) {
+        ShardMap shardMap = view.shardMap();
+        Member executor = ShardRecords.findMember(
+                shardMap, member -> member.getMemberId() == shardMap.getRecoveryMemberId() && view.hasData(member));
+        if (executor == null) {
+            executor = ShardRecords.findMember(shardMap, change.hasDeclareLost() ? view::hasData : view::isRunning);
+        }
+        if (executor == null
+                || !view.isRunning(executor)
+                || view.getStatus(executor).getShardMapVersion() < shardMap.getVersion()) {
+            throw new KopraException(ErrorCode.UNAVAILABLE, "No node runs with the newest shard map");
+        }
+        return executor;
+    }
+
+    private CompletableFuture<ShardMap> callNode(String address, MembershipChange.Builder change) {
+        return admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), change.build(), timeout);
+    }
+
+    /** Returns once a map of at least {@code minVersion} has every shard at its intended voters. */
+    public View awaitSettledMap(long minVersion, Consumer<String> onProgress) throws InterruptedException {
+        String lastProgress = "";
+        while (true) {
+            View view = fetchView();
+            if (view.shardMap().getVersion() >= minVersion && ShardMaps.isSettled(view.shardMap())) {
+                return view;
+            }
+            String progress = describeProgress(view);
+            if (!progress.equals(lastProgress)) {
+                onProgress.accept(progress);
+                lastProgress = progress;
+            }
+            Thread.sleep(RETRY_DELAY.multipliedBy(3));
+        }
+    }
+
+    private static String describeProgress(View view) {
+        List<String> downNames = view.shardMap().getMembersList().stream()
+                .filter(member -> !view.isRunning(member))
+                .map(Member::getNodeName)
+                .toList();
+        return "%d shard replicas left to move".formatted(ShardMaps.countPendingMoves(view.shardMap()))
+                + (downNames.isEmpty() ? "" : "; not running: " + String.join(", ", downNames));
+    }
+
+    private static <T> T awaitCall(CompletableFuture<T> call) throws InterruptedException {
+        try {
+            return call.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof KopraException failure ? failure : new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,259 @@
+package io.kopra.cli.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.kopra.cli.admin.MembershipAdmin;
+import io.kopra.cli.admin.MembershipAdmin.View;
+import io.kopra.cli.framework.CommandException;
+import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.KopraCommand;
+import io.kopra.cli.framework.Terminal;
+import io.kopra.cli.framework.Text;
+import io.kopra.client.AdminClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = "Change the nodes of a running cluster.",
+        subcommands = {
+            NodeCommand.ListNodes.class,
+            NodeCommand.Add.class,
+            NodeCommand.Drain.class,
+            NodeCommand.Decommission.class,
+            NodeCommand.Replace.class,
+            NodeCommand.Recover.class
+        })
+public final class NodeCommand {
+    private record NodeRow(
+            String name,
+            String site,
+            String address,
+            int memberId,
+            String state,
+            boolean isRunning,
+            long votingShardCount,
+            long joiningShardCount,
+            int targetShardCount) {}
+
+    private record NodeList(long shardMapVersion, boolean isSettled, long pendingMoveCount, List<NodeRow> nodes) {}
+
+    private static CommandResult describeNodes(View view) {
+        ShardMap shardMap = view.shardMap();
+        List<NodeRow> nodes = shardMap.getMembersList().stream()
+                .map(member -> describeNode(view, member))
+                .sorted(Comparator.comparing(NodeRow::site).thenComparing(NodeRow::name))
+                .toList();
+        var list = new NodeList(
+                shardMap.getVersion(), ShardMaps.isSettled(shardMap), ShardMaps.countPendingMoves(shardMap), nodes);
+        String table = Text.formatTable(
+                List.of("NODE", "SITE", "ADDRESS", "MEMBER", "STATE", "RUNNING", "VOTING", "JOINING", "TARGET"),
+                nodes.stream()
+                        .map(node -> List.of(
+                                node.name(),
+                                node.site(),
+                                node.address(),
+                                node.memberId(),
+                                node.state(),
+                                node.isRunning() ? "yes" : "no",
+                                node.votingShardCount(),
+                                node.joiningShardCount(),
+                                node.targetShardCount()))
+                        .toList());
+        return CommandResult.createSuccess(
+                list,
+                "%s%nShard map version %d: %s"
+                        .formatted(
+                                table,
+                                shardMap.getVersion(),
+                                list.isSettled() ? "every shard is in place" : "a change is in progress"));
+    }
+
+    private static NodeRow describeNode(View view, Member member) {
+        Map<Boolean, Long> shardCountsByIsVoting = view.shardMap().getShardsList().stream()
+                .filter(shard -> shard.getMemberIds(member.getSite()) == member.getMemberId())
+                .collect(Collectors.partitioningBy(
+                        shard -> ShardRecords.findJoin(shard, member.getSite()) == null, Collectors.counting()));
+        return new NodeRow(
+                member.getNodeName(),
+                view.shardMap().getSites(member.getSite()).getName(),
+                member.getAddress(),
+                member.getMemberId(),
+                member.getState().name().toLowerCase(Locale.ROOT),
+                view.isRunning(member),
+                shardCountsByIsVoting.getOrDefault(true, 0L),
+                shardCountsByIsVoting.getOrDefault(false, 0L),
+                member.getShardCount());
+    }
+
+    @Command(name = "list", description = "Show each member, its state, and how many shards it has and is to have.")
+    static final class ListNodes implements KopraCommand {
+        @Mixin
+        ConnectionOptions connection = new ConnectionOptions();
+
+        @Override
+        public CommandResult runCommand(Terminal terminal) throws Exception {
+            try (AdminClient admin = connection.openAdminClient()) {
+                return describeNodes(new MembershipAdmin(admin, connection.getTimeout()).fetchView());
+            }
+        }
+    }
+
+    abstract static class ChangeCommand implements KopraCommand {
+        @Mixin
+        ConnectionOptions connection = new ConnectionOptions();
+
+        @Option(names = "--wait", description = "Return when the shards have moved. --timeout does not limit that.")
+        boolean waits;
+
+        abstract MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException;
+
+        @Override
+        public CommandResult runCommand(Terminal terminal) throws Exception {
+            try (AdminClient client = connection.openAdminClient()) {
+                MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
+                View view = admin.fetchView();
+                ShardMap changed = admin.submitChange(view, createChange(admin, view));
+                return describeNodes(
+                        waits
+                                ? admin.awaitSettledMap(changed.getVersion(), line -> terminal.printProgress(Text.escapeText(line)))
+                                : new View(changed, view.statuses()));
+            }
+        }
+    }
+
+    @Command(name = "add", description = "Give a started, empty node its share of a site's shards, or undo a drain.")
+    static final class Add extends ChangeCommand {
+        @Parameters(index = "0", paramLabel = "SITE")
+        String siteName = "";
+
+        @Parameters(index = "1", paramLabel = "ADDRESS", description = "As in the node's configuration.")
+        String address = "";
+
+        @Override
+        MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException {
+            List<String> siteNames =
+                    view.shardMap().getSitesList().stream().map(Site::getName).toList();
+            checkArgument(siteNames.contains(siteName), "Unknown site '%s'; the sites are %s", siteName, siteNames);
+            return MembershipChange.newBuilder()
+                    .setAdd(Member.newBuilder()
+                            .setNodeName(admin.fetchNewNodeName(view, address))
+                            .setSite(siteNames.indexOf(siteName))
+                            .setAddress(address));
+        }
+    }
+
+    @Command(name = "drain", description = "Move a node's shards to the other nodes of its site. It stays a member.")
+    static final class Drain extends ChangeCommand {
+        @Parameters(paramLabel = "NODE")
+        String nodeName = "";
+
+        @Override
+        MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
+            return MembershipChange.newBuilder().setDrain(nodeName);
+        }
+    }
+
+    @Command(name = "decommission", description = "Drain a node, live or dead, and then remove it from the cluster.")
+    static final class Decommission extends ChangeCommand {
+        @Parameters(paramLabel = "NODE")
+        String nodeName = "";
+
+        @Override
+        MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
+            return MembershipChange.newBuilder().setDecommission(nodeName);
+        }
+    }
+
+    @Command(name = "replace", description = "Move all shards of a node, live or dead, to a started, empty one.")
+    static final class Replace extends ChangeCommand {
+        @Parameters(index = "0", paramLabel = "NODE")
+        String nodeName = "";
+
+        @Parameters(index = "1", paramLabel = "NEW_ADDRESS", description = "As in the new node's configuration.")
+        String address = "";
+
+        @Override
+        MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException {
+            return MembershipChange.newBuilder()
+                    .setReplace(Replacement.newBuilder()
+                            .setNodeName(nodeName)
+                            .setNewNodeName(admin.fetchNewNodeName(view, address))
+                            .setNewAddress(address));
+        }
+    }
+
+    @Command(
+            name = "recover",
+            description = {
+                "Bring back shards that have lost a majority of their voters for good. Commits may be lost.",
+                "Without --accept-data-loss it only says what is at risk."
+            })
+    static final class Recover extends ChangeCommand {
+        @Parameters(paramLabel = "LOST_NODE", arity = "1..*", description = "Every node whose data is gone.")
+        Set<String> lostNames = Set.of();
+
+        @Option(names = "--accept-data-loss", description = "Give up the data of the lost nodes.")
+        boolean acceptsDataLoss;
+
+        @Override
+        MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
+            ShardMap shardMap = view.shardMap();
+            Set<Integer> lostIds = findLostIds(view);
+            MembershipChange.Builder change =
+                    MembershipChange.newBuilder().setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds));
+            List<Integer> shards = ShardRecords.listShardsLosingMajority(shardMap, lostIds);
+            if (shards.isEmpty() && !ShardMaps.needsTakeover(shardMap, change.build())) {
+                throw new CommandException(
+                        "INVALID_REQUEST",
+                        "Every shard has a majority without these nodes. Restart them empty, or use `kopra node replace`");
+            }
+            if (!acceptsDataLoss) {
+                throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(shardMap, shards, lostIds));
+            }
+            return change;
+        }
+
+        /** A member that is neither reachable nor lost may hold a newer map or later commits than any that answers. */
+        private Set<Integer> findLostIds(View view) {
+            Set<Integer> lostIds = new TreeSet<>();
+            for (String name : lostNames) {
+                Member member = ShardRecords.findMemberByName(view.shardMap(), name);
+                if (member == null || view.hasData(member)) {
+                    throw new CommandException(
+                            "INVALID_REQUEST",
+                            member == null
+                                    ? "The cluster has no node named " + name
+                                    : "Node %s answers and has its data, so it is not lost".formatted(name));
+                }
+                lostIds.add(member.getMemberId());
+            }
+            for (Member member : view.shardMap().getMembersList()) {
+                if (!view.hasData(member)
+                        && member.getState() != MemberState.INVITED
+                        && !lostIds.contains(member.getMemberId())) {
+                    throw new CommandException(
+                            "INVALID_REQUEST",
+                            "Node %s does not answer with its data. Start it, or name it as lost too"
+                                    .formatted(member.getNodeName()));
+                }
+            }
+            return lostIds;
+        }
+
+        private static String describeRisk(ShardMap shardMap, List<Integer> shards, Set<Integer> lostIds) {
+            long emptyCount = shards.stream()
+                    .filter(shard -> ShardRecords.countSources(shardMap.getShards(shard), id -> !lostIds.contains(id)) == 0)
+                    .count();
+            return """
+                    Nothing was changed. %d of %d shards have lost a majority, and %d of them every replica. In those shards:
+                    - acknowledged commits that only the lost nodes held are lost, and their positions are used again;
+                    - a group whose full replicas are all lost comes back empty;
+                    - queued messages to or from their groups may be lost or applied twice.
+                    The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss."""
+                    .formatted(shards.size(), shardMap.getShardsCount(), emptyCount);
+        }
+    }
+}

@@ -2,11 +2,24 @@ package io.kopra.cli.admin;
 
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.membership.ShardRecords;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 
 /** Submits changes to a cluster's members, and follows their progress. */
 public final class MembershipAdmin {
@@ -65,7 +78,8 @@ public final class MembershipAdmin {
                 && !status.getClusterId().equals(view.shardMap().getClusterId())) {
             throw new CommandException(
                     "CLUSTER_MISMATCH",
-                    "Node %s at %s belongs to cluster %s".formatted(status.getNodeName(), address, status.getClusterId()));
+                    "Node %s at %s belongs to cluster %s"
+                            .formatted(status.getNodeName(), address, status.getClusterId()));
         }
         return status.getNodeName();
     }

@@ -52,7 +52,7 @@ public record NodeSummary(
         if (!isLive) {
             problems.add(String.valueOf(result.failure()));
         } else if (!isRunning) {
-            problems.add("does not vote yet");
+            problems.add("does not vote yet. " + status.getWaitingReason());
         } else if (!isMember) {
             problems.add("runs as member %d of cluster %s".formatted(status.getMemberId(), status.getClusterId()));
         } else {
@@ -100,6 +100,10 @@ public record NodeSummary(
         if (status.getLaggingGroupCount() > 0) {
             problems.add("%d groups lag".formatted(status.getLaggingGroupCount()));
         }
+        status.getDivergencesList().stream()
+                .filter(divergence -> divergence.getRepairedSitesCount() == 0)
+                .forEach(divergence ->
+                        problems.add("the replicas of group %s differ".formatted(divergence.getGroupId())));
         addPeerProblem(problems, status, "no grant from ", peer -> !peer.getHasGrant());
         addPeerProblem(problems, status, "change backlog for ", PeerStatus::getHasChangeBacklog);
     }

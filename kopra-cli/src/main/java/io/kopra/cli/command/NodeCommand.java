@@ -2,6 +2,13 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
 import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.cli.framework.CommandException;
@@ -10,6 +17,15 @@ import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.membership.ShardRecords;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -118,7 +134,8 @@ public final class NodeCommand {
                 ShardMap changed = admin.submitChange(view, createChange(admin, view));
                 return describeNodes(
                         waits
-                                ? admin.awaitSettledMap(changed.getVersion(), line -> terminal.printProgress(Text.escapeText(line)))
+                                ? admin.awaitSettledMap(
+                                        changed.getVersion(), line -> terminal.printProgress(Text.escapeText(line)))
                                 : new View(changed, view.statuses()));
             }
         }
@@ -202,8 +219,8 @@ public final class NodeCommand {
         MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
             ShardMap shardMap = view.shardMap();
             Set<Integer> lostIds = findLostIds(view);
-            MembershipChange.Builder change =
-                    MembershipChange.newBuilder().setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds));
+            MembershipChange.Builder change = MembershipChange.newBuilder()
+                    .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds));
             List<Integer> shards = ShardRecords.listShardsLosingMajority(shardMap, lostIds);
             if (shards.isEmpty() && !ShardMaps.needsTakeover(shardMap, change.build())) {
                 throw new CommandException(
@@ -245,15 +262,15 @@ public final class NodeCommand {
 
         private static String describeRisk(ShardMap shardMap, List<Integer> shards, Set<Integer> lostIds) {
             long emptyCount = shards.stream()
-                    .filter(shard -> ShardRecords.countSources(shardMap.getShards(shard), id -> !lostIds.contains(id)) == 0)
+                    .filter(shard ->
+                            ShardRecords.countSources(shardMap.getShards(shard), id -> !lostIds.contains(id)) == 0)
                     .count();
             return """
                     Nothing was changed. %d of %d shards have lost a majority, and %d of them every replica. In those shards:
                     - acknowledged commits that only the lost nodes held are lost, and their positions are used again;
                     - a group whose full replicas are all lost comes back empty;
                     - queued messages to or from their groups may be lost or applied twice.
-                    The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss."""
-                    .formatted(shards.size(), shardMap.getShardsCount(), emptyCount);
+                    The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss.""".formatted(shards.size(), shardMap.getShardsCount(), emptyCount);
         }
     }
 }

@@ -42,7 +42,8 @@ final class OperatorChanges {
             case DRAIN -> changes.retireNode(change.getDrain(), MemberState.DRAINING);
             case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
             case REPLACE -> changes.replaceNode(change.getReplace());
-            case DECLARE_LOST -> changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId);
+            case DECLARE_LOST ->
+                changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId);
             case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
         }
         if (isForced) {

@@ -1,6 +1,8 @@
 package io.kopra.core.membership;
 
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
@@ -28,7 +30,8 @@ public final class ShardMaps {
     public static ShardMap createShardMap(String clusterId, List<Site> sites, List<Member> nodes, int shardCount) {
         validateSites(sites);
         if (shardCount > MAX_SHARD_COUNT) {
-            throw new IllegalArgumentException("The shard count is %d, above the limit of %d".formatted(shardCount, MAX_SHARD_COUNT));
+            throw new IllegalArgumentException(
+                    "The shard count is %d, above the limit of %d".formatted(shardCount, MAX_SHARD_COUNT));
         }
         requireDistinct("node name", nodes, Member::getNodeName);
         requireDistinct("node address", nodes, Member::getAddress);
@@ -62,7 +65,8 @@ public final class ShardMaps {
     /** Returns how many shard replicas do not yet vote at the member whose range contains them. */
     public static long countPendingMoves(ShardMap shardMap) {
         return shardMap.getMembersList().stream()
-                .mapToLong(member -> shardMap.getShardsList()
+                .mapToLong(member -> shardMap
+                        .getShardsList()
                         .subList(member.getFirstShard(), member.getFirstShard() + member.getShardCount())
                         .stream()
                         .filter(shard -> ShardRecords.getVoterId(shard, member.getSite()) != member.getMemberId())
@@ -78,7 +82,8 @@ public final class ShardMaps {
         }
         Shard systemShard = ShardRecords.getSystemShard(shardMap);
         return !lostIds.isEmpty()
-                && ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id)) < ShardRecords.getMajority(systemShard);
+                && ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id))
+                        < ShardRecords.getMajority(systemShard);
     }
 
     private static void assignShards(ShardMap.Builder shardMap, int site) {

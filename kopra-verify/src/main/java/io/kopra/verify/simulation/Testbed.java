@@ -12,7 +12,7 @@ record Testbed(SimulatedCluster cluster, ActionRegistry registry, SafetyChecker 
     static Testbed createTestbed(ClusterSettings settings, SeededRandom random) {
         SimulatedCluster cluster = new SimulatedCluster(settings, random.splitRandom());
         ActionRegistry registry = new ActionRegistry(cluster::delayRunningJob);
-        SafetyChecker checker = new SafetyChecker(cluster.getMembership().getLatestMap(), registry);
+        SafetyChecker checker = new SafetyChecker(cluster, registry);
         cluster.addProcedure(registry);
         cluster.addObserver(checker);
         return new Testbed(cluster, registry, checker, new SimulatedClient(cluster, random.splitRandom(), checker));

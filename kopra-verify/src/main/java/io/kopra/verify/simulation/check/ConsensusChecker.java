@@ -46,6 +46,7 @@ final class ConsensusChecker {
 
     private final String groupId;
     private final ShardEpochs epochs;
+    private final CommitRuleChecker commitRule;
     private final Map<Integer, VoterImage> voters = new HashMap<>();
     private final Map<Ballot, BallotVotes> votesByBallot = new TreeMap<>(BALLOT_ORDER);
     private final List<ChosenEntry> chosenEntries = new ArrayList<>();
@@ -53,7 +54,8 @@ final class ConsensusChecker {
     private long announcedPosition;
     private long stablePosition;
 
-    ConsensusChecker(String groupId, ShardEpochs epochs, Consumer<Entry> onChosen) {
+    ConsensusChecker(String groupId, ShardEpochs epochs, CommitRuleChecker commitRule, Consumer<Entry> onChosen) {
+        this.commitRule = commitRule;
         this.groupId = groupId;
         this.epochs = epochs;
         this.onChosen = onChosen;
@@ -74,7 +76,13 @@ final class ConsensusChecker {
                 position,
                 groupId,
                 chosenEntries.size());
-        announcedPosition = Math.max(announcedPosition, position);
+        for (; announcedPosition < position; announcedPosition++) {
+            Entry previous = announcedPosition == 0
+                    ? Entry.getDefaultInstance()
+                    : chosenEntries.get((int) announcedPosition - 1).entry;
+            commitRule.checkCommit(
+                    announcedPosition + 1, previous.getState().getPlacement().getReaderSites(), source);
+        }
     }
 
     void checkDurableRecord(int memberId, GroupRecord record) {
@@ -130,6 +138,7 @@ final class ConsensusChecker {
     private void checkReceipt(int memberId, Accepted receipt) {
         VoterImage voter = getVoter(memberId);
         long position = receipt.getPosition();
+        commitRule.recordMark(epochs.getSite(memberId), receipt.getBallot(), position);
         boolean isDurable = receipt.getIsMark()
                 ? voter.coversPosition(receipt.getBallot(), position)
                 : Math.max(getVotes(receipt.getBallot()).getPosition(memberId), voter.commitPosition) >= position;
@@ -191,6 +200,7 @@ final class ConsensusChecker {
                     }
                 });
         votes.positions.computeIfAbsent(memberId, _ -> new HashMap<>()).merge(epoch, voter.lastPosition, Math::max);
+        commitRule.recordAccept(epochs.getSite(memberId), ballot, voter.lastPosition);
         long majorityPosition = epochs.computeMajorityPosition(votes.positions);
         for (long position = chosenEntries.size() + 1L; position <= majorityPosition; position++) {
             Entry entry = requireNonNull(votes.entries.get(position));

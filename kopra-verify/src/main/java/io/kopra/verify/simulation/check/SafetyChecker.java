@@ -15,6 +15,7 @@ import io.kopra.core.proto.WalBatch;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.MembershipHistory;
+import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import io.kopra.verify.simulation.cluster.Violation;
 import io.kopra.verify.simulation.workload.ActionRegistry;
 import io.kopra.verify.simulation.workload.SimulatedClient;
@@ -33,14 +34,17 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private record PendingCall(Machine machine, Request request, long floorPosition, long floorCount) {}
 
     private final List<ShardEpochs> epochsByShard;
+    private final GrantTracker grantTracker;
     private final ActionRegistry registry;
     private final QueueChecker queueChecker = new QueueChecker();
     private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
 
-    public SafetyChecker(ShardMap initialShardMap, ActionRegistry registry) {
-        this.epochsByShard =
-                initialShardMap.getShardsList().stream().map(ShardEpochs::new).toList();
+    public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
+        this.grantTracker = new GrantTracker(cluster);
+        this.epochsByShard = cluster.getMembership().getLatestMap().getShardsList().stream()
+                .map(ShardEpochs::new)
+                .toList();
         this.registry = registry;
     }
 
@@ -76,6 +80,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     @Override
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         if (frame.getRoute() != Route.FROM_RELAY) {
+            grantTracker.recordFrame(sender, frame);
             for (GroupMessage message : frame.getGroupMessagesList()) {
                 getChecks(message.getGroupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
             }
@@ -111,6 +116,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     @Override
     public void onProcessStopped(Machine machine) {
+        grantTracker.recordStop(machine);
         pendingCalls.values().removeIf(call -> call.machine.equals(machine));
     }
 
@@ -157,7 +163,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         return checksByGroupId.computeIfAbsent(groupId, _ -> {
             GroupHistory history = new GroupHistory(groupId, registry, queueChecker);
             ShardEpochs epochs = epochsByShard.get(Shards.computeShard(groupId, epochsByShard.size()));
-            ConsensusChecker consensus = new ConsensusChecker(groupId, epochs, entry -> {
+            CommitRuleChecker commitRule = new CommitRuleChecker(
+                    groupId,
+                    epochs.getLatestRecord().getMemberIdsCount(),
+                    site -> grantTracker.captureGrants(groupId, site, epochs));
+            ConsensusChecker consensus = new ConsensusChecker(groupId, epochs, commitRule, entry -> {
                 if (!groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
                     history.appendEntry(DecodedEntry.decodeEntry(entry));
                 }

@@ -20,8 +20,8 @@ public final class Hardware {
     public final Slowdown slowSync = new Slowdown();
     public final Slowdown slowWorkers = new Slowdown();
 
-    Hardware(Scheduler scheduler, Runnable beforeDiskOperation) {
+    Hardware(Scheduler scheduler, SeededRandom random, Runnable beforeDiskOperation) {
         clock = new SimulatedClock(scheduler);
-        disk = new SimulatedDisk(beforeDiskOperation);
+        disk = new SimulatedDisk(random, beforeDiskOperation);
     }
 }

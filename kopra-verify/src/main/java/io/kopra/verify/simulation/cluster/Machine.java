@@ -32,7 +32,7 @@ public final class Machine {
         this.cluster = cluster;
         this.name = name;
         this.site = site;
-        this.hardware = new Hardware(cluster.getScheduler(), this::countStep);
+        this.hardware = new Hardware(cluster.getScheduler(), cluster.getRandom(), this::countStep);
         this.data = new MachineData(cluster, this);
     }
 
@@ -93,7 +93,7 @@ public final class Machine {
     /** Like {@link #killProcess}, and also damages what the WAL has not synced. */
     public Runnable cutPower() {
         Runnable release = killProcess();
-        hardware.disk.losePower(cluster.getRandom());
+        hardware.disk.losePower();
         return release;
     }
 
@@ -162,7 +162,8 @@ public final class Machine {
         cluster.getScheduler().scheduleAfter(delayNanos, killProcess());
     }
 
-    void deliverFrame(Frame frame) {
+    /** Passes {@code frame} to the node now, if it is up. */
+    public void deliverFrame(Frame frame) {
         runOnNode(node -> {
             cluster.getObserver().onFrameDelivered(this, frame);
             node.receiveFrame(frame);

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 /** The true time of a run, and its pending events. Events with equal times run in the order of their scheduling. */
 public final class Scheduler {
     /** Far above what a run needs; a run that reaches it is in a livelock. */
-    private static final long MAX_EVENT_COUNT = 50_000_000;
+    private static final long MAX_EVENT_COUNT = 10_000_000;
 
     private record Event(long dueNanos, long sequence, Runnable action) implements Comparable<Event> {
         @Override

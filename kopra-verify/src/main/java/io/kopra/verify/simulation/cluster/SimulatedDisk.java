@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /** The WAL directory of one machine, with a volatile cache in front of it. */
 public final class SimulatedDisk implements WalDirectory {
     private static final byte[] ZERO_BLOCK = new byte[WalFile.BLOCK_BYTES];
 
+    private final SeededRandom random;
     private final Runnable beforeOperation;
     private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
     private final TreeMap<String, SimulatedFile> syncedFiles = new TreeMap<>();
@@ -23,7 +25,8 @@ public final class SimulatedDisk implements WalDirectory {
     private boolean isExhausted;
 
     /** {@code beforeOperation} runs before each change, and may kill the process by throwing. */
-    SimulatedDisk(Runnable beforeOperation) {
+    SimulatedDisk(SeededRandom random, Runnable beforeOperation) {
+        this.random = random;
         this.beforeOperation = beforeOperation;
     }
 
@@ -35,7 +38,9 @@ public final class SimulatedDisk implements WalDirectory {
     @Override
     public WalFile openFile(String name) {
         beforeOperation.run();
-        return files.computeIfAbsent(name, _ -> new SimulatedFile());
+        SimulatedFile file = files.computeIfAbsent(name, _ -> new SimulatedFile());
+        file.evictFailedBlocks();
+        return file;
     }
 
     @Override
@@ -95,7 +100,7 @@ public final class SimulatedDisk implements WalDirectory {
     }
 
     /** Keeps or undoes each unsynced change independently, as a disk that reorders writes does. */
-    void losePower(SeededRandom random) {
+    void losePower() {
         TreeSet<String> names = new TreeSet<>(files.keySet());
         names.addAll(syncedFiles.keySet());
         for (String name : names) {
@@ -105,7 +110,7 @@ public final class SimulatedDisk implements WalDirectory {
         }
         syncedFiles.clear();
         syncedFiles.putAll(files);
-        files.values().forEach(file -> file.discardUnsyncedBlocks(random));
+        files.values().forEach(SimulatedFile::discardUnsyncedBlocks);
     }
 
     private final class SimulatedFile implements WalFile {
@@ -164,13 +169,25 @@ public final class SimulatedDisk implements WalDirectory {
         @Override
         public void close() {}
 
-        void discardUnsyncedBlocks(SeededRandom random) {
+        /** Opening a file drops its clean pages from the cache, so reads show what the device holds. */
+        void evictFailedBlocks() {
+            damageBlocks(failedBlocks::get);
+            syncedBlocks.keySet().removeIf(failedBlocks::get);
+            failedBlocks.clear();
+        }
+
+        /** Leaves each selected unsynced block new, old or torn. */
+        private void damageBlocks(IntPredicate isSelected) {
             double keepProbability = random.drawElement(List.of(0.0, 0.5, 0.9));
             syncedBlocks.forEach((index, syncedBlock) -> {
-                if (!random.drawChance(keepProbability)) {
+                if (isSelected.test(index) && !random.drawChance(keepProbability)) {
                     blocks.set(index, random.nextBoolean() ? syncedBlock : tearBlock(blocks.get(index), random));
                 }
             });
+        }
+
+        void discardUnsyncedBlocks() {
+            damageBlocks(_ -> true);
             syncedBlockCount = random.nextInt(syncedBlockCount, blocks.size() + 1);
             blocks.subList(syncedBlockCount, blocks.size()).clear();
             syncedBlocks.clear();

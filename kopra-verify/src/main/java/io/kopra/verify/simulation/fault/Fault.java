@@ -19,6 +19,7 @@ public final class Fault {
     private final String name;
     private final List<Runnable> undoActions = new ArrayList<>();
     private boolean isActive = true;
+    private boolean lastsToEndOfPhase;
 
     Fault(SimulatedCluster cluster, SeededRandom random, String name) {
         this.cluster = cluster;
@@ -26,8 +27,23 @@ public final class Fault {
         this.name = name;
     }
 
-    boolean isActive() {
-        return isActive;
+    /** For a fault that needs others to happen while it lasts. */
+    void extendToEndOfPhase() {
+        lastsToEndOfPhase = true;
+    }
+
+    void scheduleEnd() {
+        if (!lastsToEndOfPhase) {
+            scheduleAfter(
+                    random.drawChance(0.3) ? drawDurationNanos(0.01, 1) : drawDurationNanos(0.5, 6), this::endFault);
+        }
+    }
+
+    /** Returns a part of this fault that can end earlier. */
+    Fault createPart() {
+        Fault part = new Fault(cluster, random, name + " part");
+        addUndoAction(part::endFault);
+        return part;
     }
 
     void addUndoAction(Runnable action) {
@@ -70,6 +86,10 @@ public final class Fault {
                 GroupMessage.KindCase.COMMITTED,
                 GroupMessage.KindCase.SNAPSHOT_REQUEST,
                 GroupMessage.KindCase.LEARN));
+        awaitSender(kind, action);
+    }
+
+    void awaitSender(GroupMessage.KindCase kind, Consumer<Machine> action) {
         addRule(new LinkRule() {
             private boolean hasFired;
 

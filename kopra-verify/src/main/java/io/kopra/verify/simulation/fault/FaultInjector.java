@@ -25,6 +25,9 @@ public final class FaultInjector {
 
     /** Schedules faults that start within {@code durationNanos}. */
     public void scheduleFaults(long durationNanos) {
+        if (random.nextBoolean()) {
+            FaultKind.CLOCK_DRIFT.injectFault(createFault(FaultKind.CLOCK_DRIFT.name()));
+        }
         List<FaultKind> allKinds = List.of(FaultKind.values());
         List<FaultKind> kinds = random.drawElements(allKinds, (int) random.drawLogUniform(3, allKinds.size()));
         for (long i = random.drawLogUniform(6, 50); i > 0; i--) {
@@ -32,9 +35,7 @@ public final class FaultInjector {
             cluster.getScheduler().scheduleAfter(random.nextLong(durationNanos), () -> {
                 Fault fault = createFault(kind.name());
                 kind.injectFault(fault);
-                long faultNanos =
-                        random.drawChance(0.3) ? fault.drawDurationNanos(0.01, 1) : fault.drawDurationNanos(0.5, 6);
-                fault.scheduleAfter(faultNanos, fault::endFault);
+                fault.scheduleEnd();
             });
         }
     }

@@ -25,6 +25,8 @@ public enum FaultKind {
     DUPLICATION(NetworkFaults::duplicateFrames),
     REORDERING(NetworkFaults::reorderFrames),
     LONG_DELAY(NetworkFaults::delayFrames),
+    MESSAGE_REPLAY(NetworkFaults::replayMessages),
+    LEADER_CHURN(ProcessFaults::churnLeaders),
     SLOW_SYNC(DiskFaults::slowSyncs),
     HUNG_SYNC(DiskFaults::hangSyncs),
     FAILED_SYNC(DiskFaults::failSync),

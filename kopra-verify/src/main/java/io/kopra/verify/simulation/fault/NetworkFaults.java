@@ -75,6 +75,11 @@ final class NetworkFaults {
         });
     }
 
+    static void replayMessages(Fault fault) {
+        fault.extendToEndOfPhase();
+        fault.addRule(new MessageReplay(fault));
+    }
+
     static void reorderFrames(Fault fault) {
         long maxDelayNanos = 2 * fault.cluster.getSettings().latency().maxRoundTripNanos();
         alterSomeFrames(fault, transmission -> transmission.delayFrame(fault.random.nextLong(maxDelayNanos)));

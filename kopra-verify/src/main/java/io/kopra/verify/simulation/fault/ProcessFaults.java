@@ -1,7 +1,10 @@
 package io.kopra.verify.simulation.fault;
 
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
 import java.time.Duration;
+import java.util.List;
 
 /** Faults of processes and their clocks. */
 final class ProcessFaults {
@@ -37,6 +40,30 @@ final class ProcessFaults {
 
     static void crashAfterMessage(Fault fault) {
         fault.awaitSender(machine -> fault.addUndoAction(stopMachine(fault, machine)));
+    }
+
+    /** Again and again, lets a leader's entries reach only some voters, and then restarts it or cuts it off. */
+    static void churnLeaders(Fault fault) {
+        fault.extendToEndOfPhase();
+        Fault round = fault.createPart();
+        round.awaitSender(GroupMessage.KindCase.ACCEPT, leader -> {
+            List<Machine> machines = fault.cluster.getMachines();
+            List<Machine> reached = fault.random.drawElements(machines, fault.random.nextInt(machines.size()));
+            round.addRule(transmission -> {
+                if (transmission.getSender().equals(leader) && !reached.contains(transmission.getReceiver())) {
+                    transmission.dropGroupMessages(_ -> true);
+                }
+            });
+            round.scheduleAfter(fault.drawDurationNanos(0.02, 0.5), () -> {
+                if (fault.random.nextBoolean()) {
+                    round.addUndoAction(stopMachine(fault, leader));
+                } else {
+                    round.addRule(LinkRule.isolateMachines(List.of(leader)));
+                }
+                round.scheduleAfter(fault.drawDurationNanos(0.05, 3), round::endFault);
+                fault.scheduleAfter(fault.drawDurationNanos(0.5, 3), () -> churnLeaders(fault));
+            });
+        });
     }
 
     static void pauseProcesses(Fault fault) {

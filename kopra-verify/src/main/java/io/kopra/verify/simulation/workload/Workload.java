@@ -69,6 +69,10 @@ public final class Workload {
     /** Schedules the operations of the next {@code durationNanos}, some of them in bursts on one group. */
     public void startOperations(long durationNanos) {
         isRunning = true;
+        // Probes repair what they read, so some runs go without.
+        if (random.drawChance(0.7)) {
+            cluster.addObserver(new CommitProbe(cluster, registry, client, random, () -> isRunning));
+        }
         client.setLossProbability(random.drawElement(List.of(0.0, 0.02, 0.1)));
         long burstNanos = cluster.getSettings().latency().maxRoundTripNanos();
         for (int arrivalCount = 0; arrivalCount < ARRIVAL_COUNT; ) {

@@ -24,7 +24,9 @@ class ConsensusCheckerTest {
     private final List<Entry> chosenEntries = new ArrayList<>();
     private final ShardEpochs epochs = new ShardEpochs(
             Shard.newBuilder().setEpoch(1).addAllMemberIds(List.of(0, 1, 2)).build());
-    private final ConsensusChecker checker = new ConsensusChecker("g", epochs, chosenEntries::add);
+    private boolean hasUsableGrants;
+    private final ConsensusChecker checker = new ConsensusChecker(
+            "g", epochs, new CommitRuleChecker("g", 3, _ -> _ -> hasUsableGrants), chosenEntries::add);
 
     @Test
     void choosesOnlyWhatAMajorityAcceptedInOneBallot() {
@@ -136,6 +138,20 @@ class ConsensusCheckerTest {
         startJoinAtSiteTwo();
         epochs.recordAdoption(3, 2);
         assertViolates("vote of a non-voter", () -> accept(3, 1, FIRST_ENTRY));
+    }
+
+    @Test
+    void rejectsCommitThatAReaderWithLeasesCanMiss() {
+        Entry.Builder addsReader = FIRST_ENTRY.toBuilder();
+        addsReader.getStateBuilder().getPlacementBuilder().setReaderSites(0b100);
+        GroupRecord.Builder record = GroupRecord.newBuilder();
+        record.getAcceptedBuilder().setFirstPosition(1).addEntries(addsReader).addEntries(FIRST_ENTRY);
+        checker.checkDurableRecord(0, record.build());
+        checker.checkDurableRecord(1, record.build());
+        hasUsableGrants = true;
+        assertViolates("commit rule", () -> checker.announcePosition(2, "test"));
+        hasUsableGrants = false;
+        checker.announcePosition(2, "test");
     }
 
     private void startJoinAtSiteTwo() {

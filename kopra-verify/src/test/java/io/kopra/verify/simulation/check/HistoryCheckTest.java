@@ -14,8 +14,6 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.api.proto.Shard;
-import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.client.CommitOutcome;
 import io.kopra.core.proto.Call;
@@ -39,15 +37,9 @@ class HistoryCheckTest {
     private static final String GROUP_ID = "g";
 
     private final ActionRegistry registry = new ActionRegistry(_ -> {});
-    private final SafetyChecker checker = new SafetyChecker(
-            ShardMap.newBuilder()
-                    .addShards(Shard.newBuilder().setEpoch(1).addMemberIds(0))
-                    .build(),
-            registry);
-    private final Machine machine = new SimulatedCluster(
-                    ClusterSettings.drawSettings(new SeededRandom(1)), new SeededRandom(1))
-            .getMachines()
-            .getFirst();
+    private final SimulatedCluster cluster = createOneSiteCluster();
+    private final SafetyChecker checker = new SafetyChecker(cluster, registry);
+    private final Machine machine = cluster.getMachines().getFirst();
     private final Action action = registry.createAction();
     private long lastRequestId;
 
@@ -207,6 +199,17 @@ class HistoryCheckTest {
                         read,
                         dataOrder.recordRequest(read),
                         createFirstReadResponse().build()));
+    }
+
+    private static SimulatedCluster createOneSiteCluster() {
+        SeededRandom random = new SeededRandom(1);
+        ClusterSettings settings = Stream.generate(() -> ClusterSettings.drawSettings(random))
+                .filter(drawn -> drawn.topology().nodeCounts().equals(List.of(1)))
+                .findFirst()
+                .orElseThrow();
+        SimulatedCluster oneSite = new SimulatedCluster(settings, random);
+        oneSite.startNodes();
+        return oneSite;
     }
 
     private void commitFirstAction() {

@@ -25,13 +25,13 @@ class SimulatedHardwareTest {
     void powerLossKeepsSyncedBlocksAndDamagesUnsyncedOnesInAnyOrder() throws IOException {
         Set<List<Boolean>> survivalPatterns = new HashSet<>();
         for (int i = 0; i < 100; i++) {
-            SimulatedDisk disk = new SimulatedDisk(() -> {});
+            SimulatedDisk disk = new SimulatedDisk(random, () -> {});
             WalFile file = disk.openFile("segment");
             disk.syncDirectory();
             file.writeBlocks(0, createBlocks(3, 1));
             file.syncData();
             file.writeBlocks(WalFile.BLOCK_BYTES, createBlocks(2, 2));
-            disk.losePower(random);
+            disk.losePower();
             assertThat(readBlock(file, 0)).isEqualTo(createBlocks(1, 1));
             survivalPatterns.add(List.of(
                     readBlock(file, 1).equals(createBlocks(1, 2)),

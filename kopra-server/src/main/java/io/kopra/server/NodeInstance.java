@@ -9,7 +9,6 @@ import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.Environment;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.loop.EventLoop;
-import io.kopra.server.loop.IterationHandler;
 import io.kopra.server.loop.Priority;
 import io.kopra.server.loop.SystemClock;
 import io.kopra.server.observe.NodeMonitor;
@@ -39,7 +38,7 @@ import java.util.logging.Logger;
  * One {@link Node} with its storage, event loop and connections. After data loss the process replaces all of it, so no
  * callback, frame or request of the old node can reach the new one.
  */
-final class NodeInstance implements IterationHandler {
+final class NodeInstance {
     private static final Logger LOGGER = Logger.getLogger(NodeInstance.class.getName());
 
     private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -93,7 +92,7 @@ final class NodeInstance implements IterationHandler {
             storage.close();
             throw e;
         }
-        loop.start(this);
+        loop.start(this::finishIteration);
     }
 
     StorageStatistics getStorageStatistics() {
@@ -172,13 +171,7 @@ final class NodeInstance implements IterationHandler {
         }
     }
 
-    @Override
-    public void announceDelay(long endNanos) {
-        resources.getIoThreads().setNextIteration(endNanos);
-    }
-
-    @Override
-    public long finishIteration() {
+    private long finishIteration() {
         long dueNanos = node.finishIteration();
         publishShardMap();
         long nowNanos = SystemClock.INSTANCE.getMonotonicNanos();

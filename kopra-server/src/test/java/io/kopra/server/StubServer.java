@@ -12,7 +12,6 @@ import io.kopra.client.config.Channels;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.server.loop.EventLoop;
-import io.kopra.server.loop.IterationHandler;
 import io.kopra.server.loop.Priority;
 import io.kopra.server.observe.RequestMetrics;
 import io.kopra.server.service.KopraService;
@@ -74,17 +73,7 @@ public final class StubServer implements AutoCloseable {
         };
         PeerService peer = new PeerService(loop, frames::add, () -> CLUSTER_ID, traffic);
         rpcServer = new RpcServer(address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, peer));
-        loop.start(new IterationHandler() {
-            @Override
-            public long finishIteration() {
-                return Long.MAX_VALUE;
-            }
-
-            @Override
-            public void announceDelay(long endNanos) {
-                ioThreads.setNextIteration(endNanos);
-            }
-        });
+        loop.start(() -> Long.MAX_VALUE);
     }
 
     public static Response.Builder createResponse(Call call) {

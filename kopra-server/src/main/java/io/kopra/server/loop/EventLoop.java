@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The one thread that runs a node's protocol. An iteration runs queued events by {@link Priority}, waits briefly for
@@ -34,12 +35,12 @@ public final class EventLoop {
             .toList();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final AtomicReference<Wakers> wakers = new AtomicReference<>(Wakers.NONE);
-    private long intervalNanos;
-    private Pacer pacer;
+    private final long intervalNanos;
+    private final Pacer pacer;
     private final WorkerPool workers;
     private final Thread thread;
 
-    private IterationHandler handler = () -> Long.MAX_VALUE;
+    private LongSupplier finishIteration = () -> Long.MAX_VALUE;
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
@@ -62,8 +63,9 @@ public final class EventLoop {
                 .unstarted(this::runIterations);
     }
 
-    public void start(IterationHandler handler) {
-        this.handler = handler;
+    /** Starts the thread. {@code finishIteration} ends each iteration, and returns the time of the next due work. */
+    public void start(LongSupplier finishIteration) {
+        this.finishIteration = finishIteration;
         thread.start();
     }
 
@@ -119,7 +121,7 @@ public final class EventLoop {
             if (isStopped) {
                 return;
             }
-            long dueNanos = handler.finishIteration();
+            long dueNanos = finishIteration.getAsLong();
             if (isStopped) {
                 return;
             }
@@ -131,20 +133,7 @@ public final class EventLoop {
                 pacer.recordDelay(eventCount);
             }
             workers.dispatchJobs(getNanos());
-            long nextStartNanos = pacer.recordIteration(startNanos);
-            PacingExperiment experiment = PacingExperiment.getCurrent();
-            if (experiment.intervalNanos() >= 0 && experiment.intervalNanos() != intervalNanos) {
-                intervalNanos = experiment.intervalNanos();
-                pacer = new Pacer(intervalNanos);
-            }
-            if (experiment.isFixed()) {
-                nextStartNanos = startNanos + intervalNanos;
-            }
-            wasDelayed = getNanos() < nextStartNanos;
-            handler.announceDelay(wasDelayed && experiment.pacesReads() ? nextStartNanos : 0);
-            if (wasDelayed) {
-                delayUntil(nextStartNanos);
-            }
+            wasDelayed = delayUntil(pacer.recordIteration(startNanos));
             awaitWork(dueNanos);
         }
     }
@@ -178,11 +167,9 @@ public final class EventLoop {
 
     /** Lets the jobs of this iteration, and those that their results submit, finish before the flush. */
     private void awaitJobs(long deadlineNanos) {
-        while (!isStopped) {
-            long nowNanos = getNanos();
-            if (!workers.hasJobsInRound() || nowNanos >= deadlineNanos) {
-                return;
-            }
+        for (long nowNanos = getNanos();
+                workers.hasJobsInRound() && nowNanos < deadlineNanos && !isStopped;
+                nowNanos = getNanos()) {
             wakers.set(Wakers.WORKERS);
             workers.dispatchJobs(nowNanos);
             if (!workers.hasCallbacks()) {
@@ -193,11 +180,15 @@ public final class EventLoop {
         }
     }
 
-    private void delayUntil(long endNanos) {
+    private boolean delayUntil(long endNanos) {
+        if (getNanos() >= endNanos) {
+            return false;
+        }
         delayCount = Math.incrementExact(delayCount);
         for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
             LockSupport.parkNanos(this, remainingNanos);
         }
+        return true;
     }
 
     private void awaitWork(long dueNanos) {

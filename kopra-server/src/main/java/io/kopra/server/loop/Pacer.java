@@ -36,7 +36,7 @@ final class Pacer {
      */
     void recordDelay(int eventCount) {
         emptyDelayCount = eventCount <= 1 ? emptyDelayCount + 1 : 0;
-        if (emptyDelayCount >= PacingExperiment.getCurrent().minEmptyDelays()) {
+        if (emptyDelayCount >= MIN_EMPTY_DELAYS) {
             refilledNanos = 0;
         }
     }

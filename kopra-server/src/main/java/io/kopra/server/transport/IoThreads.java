@@ -6,29 +6,17 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The Netty threads that do a node's socket I/O, TLS, encoding and decoding. */
 public final class IoThreads implements AutoCloseable {
     private static final int STOP_TIMEOUT_SECONDS = 5;
 
-    private final List<PacedIoHandler> handlers = new ArrayList<>();
     private final EventLoopGroup group;
 
     public IoThreads(int threadCount) {
-        group = new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory("kopra-io", true), executor -> {
-            handlers.add(new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor)));
-            return handlers.getLast();
-        });
-    }
-
-    /** Tells the threads when the event loop's next iteration starts, or 0 if it starts with the next event. */
-    public void setNextIteration(long startNanos) {
-        for (PacedIoHandler handler : handlers) {
-            handler.setNextIteration(startNanos);
-        }
+        group = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("kopra-io", true), EpollIoHandler.newFactory());
     }
 
     public EventLoopGroup getGroup() {

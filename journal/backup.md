@@ -40,3 +40,16 @@ cover this.
 A message can still be lost between two copies: the receiver is copied, the message is applied and cleaned from the
 outbox, then the sender is copied. Closing that gap needs outbox cleanup to be suspended on every node for the length of
 a backup, across restarts. It was not built, and `docs/backup.md` states the gap.
+
+## Measurements
+
+109,025 groups with 1.46 million rows, in a 61 MB file. Single runs on one loaded 32-core machine.
+
+| Run | Result |
+|---|---|
+| `create`, five sites, one killed after 8 s | 71 s, about 1,850 groups a second |
+| `restore --group`, 599,249 rows in 61 commits | 7.8 s with verification; the rows equal those before the backup |
+| `restore --all` into a new three-site cluster: interrupted after 15 s, resumed, one node killed and restarted | 52 s for the resumed run; a backup of the new cluster has the same group and row counts |
+
+The rate is set by 256 requests in flight and the round trip to each group's home, so 40 million groups would take about
+six hours. Splitting a backup by shard between several clients is the next step if that matters.

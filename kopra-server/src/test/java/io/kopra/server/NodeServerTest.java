@@ -272,10 +272,11 @@ class NodeServerTest {
                 .getValue();
     }
 
-    /** Retries while the cluster is starting or changing leaders. */
+    /** Retries the errors that the API tells a client to retry. */
     private Response executeRequest(NodeConfig config, Request.Builder request) throws Exception {
         var stub = KopraGrpc.newBlockingV2Stub(openChannel(config));
-        List<ErrorCode> retriedCodes = List.of(ErrorCode.UNAVAILABLE, ErrorCode.NO_MAJORITY, ErrorCode.OUTCOME_UNKNOWN);
+        List<ErrorCode> retriedCodes =
+                List.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.NO_MAJORITY, ErrorCode.OUTCOME_UNKNOWN);
         AtomicReference<Response> response = new AtomicReference<>();
         waitUntil("the request is answered", () -> {
             response.set(stub.execute(request.setGroupId(GROUP_ID).build()));

@@ -31,7 +31,7 @@ public final class RequestQueue {
     private static final RequestError QUEUE_FULL = KopraException.createError(
             ErrorCode.OVERLOADED, "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
     /** A request that has waited this long for the event loop is refused, which costs far less than serving it. */
-    private static final long MAX_QUEUED_NANOS = Duration.ofMillis(250).toNanos();
+    static final long MAX_QUEUED_NANOS = Duration.ofMillis(250).toNanos();
 
     private static final RequestError QUEUE_SLOW = KopraException.createError(
             ErrorCode.OVERLOADED,

@@ -90,18 +90,9 @@ class KopraServiceTest {
 
     @Test
     void refusesOnlyTheMalformedRequestOfABatch() throws Exception {
-        // Request id 9, then a group id that is not UTF-8.
-        ByteString malformed = ByteString.fromHex("08091201ff");
         var stream = stub.executeBatches();
-        stream.write(createBatch(1, 2).toBuilder()
-                .setUnknownFields(UnknownFieldSet.newBuilder()
-                        .addField(
-                                1,
-                                UnknownFieldSet.Field.newBuilder()
-                                        .addLengthDelimited(malformed)
-                                        .build())
-                        .build())
-                .build());
+        stream.write(
+                createMalformedBatch().toBuilder().mergeFrom(createBatch(1, 2)).build());
 
         List<Response> responses = readResponses(stream, 3);
 
@@ -150,10 +141,25 @@ class KopraServiceTest {
                         .distinct()
                         .count())
                 .isEqualTo(requestCount);
-        assertThat(responses)
-                .filteredOn(response -> !response.hasError())
-                .hasSameSizeAs(server.calls)
-                .isNotEmpty();
+        assertThat(responses).filteredOn(response -> !response.hasError()).hasSameSizeAs(server.calls);
+        assertThat(stub.execute(Request.getDefaultInstance()).hasError()).isFalse();
+    }
+
+    @Test
+    void refusesARequestThatWaitedTooLongButNotAWatch() throws Exception {
+        CountDownLatch released = server.blockLoop();
+        var stream = stub.executeBatches();
+        stream.write(createBatch(1, 1).toBuilder().addRequests(createWatch(0)).build());
+        // The refusal of a malformed request, from the I/O thread, shows that the first batch is queued.
+        stream.write(createMalformedBatch());
+        assertThat(stream.read().getResponses(0).getError().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+
+        Thread.sleep(Duration.ofNanos(RequestQueue.MAX_QUEUED_NANOS));
+        released.countDown();
+
+        assertThat(readResponses(stream, 2))
+                .extracting(response -> response.getError().getCode())
+                .containsExactly(ErrorCode.OVERLOADED, ErrorCode.ERROR_CODE_UNSPECIFIED);
     }
 
     @Test
@@ -269,6 +275,17 @@ class KopraServiceTest {
                 .addAllRequests(LongStream.range(firstId, firstId + requestCount)
                         .mapToObj(id -> Request.newBuilder().setRequestId(id).build())
                         .toList())
+                .build();
+    }
+
+    /** Holds one request, with id 9 and a group id that is not UTF-8. */
+    private static RequestBatch createMalformedBatch() {
+        UnknownFieldSet.Field request = UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(ByteString.fromHex("08091201ff"))
+                .build();
+        return RequestBatch.newBuilder()
+                .setUnknownFields(
+                        UnknownFieldSet.newBuilder().addField(1, request).build())
                 .build();
     }
 

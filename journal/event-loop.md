@@ -45,7 +45,7 @@ Under load fixed and adaptive are meant to be the same, so fixed was not run the
 
 Adaptive at 2 ms is the default: it saves about a third of this CPU for 6 ms. Each further millisecond adds about
 3.5 ms to a read followed by a commit, and 4 ms breaks the budget. At 2 ms the share in budget was between 95.5% and
-99.9% over these runs, so often below the required 99%. The choice between 1, 2 and 3 ms must be repeated on a quiet
+100% over these runs, so often below the required 99%. The choice between 1, 2 and 3 ms must be repeated on a quiet
 machine.
 
 ### When a delay gathers nothing
@@ -59,7 +59,7 @@ refill allows 16 undelayed iterations. Now four such delays in a row are needed.
 | One delay | 0.472 / 0.432 / 0.434 / 0.434 | 50.9 |
 | Four delays | 0.391 / 0.389 / 0.390 / 0.373 | 52.9 |
 
-This table also shows the main remaining cost. A fifth of the load takes about 70% of the CPU, so a node is efficient
+This table also shows the main remaining cost. A fifth of the load takes about two thirds of the CPU, so a node is efficient
 only when it is busy, and fewer, busier nodes are cheaper than many.
 
 ## Paced socket reads: built and removed

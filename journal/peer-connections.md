@@ -12,7 +12,8 @@ and TCP's retransmission backoff grows during a partition. These options were co
 | Keepalive messages on every stream | One more frame per lane and second on idle nodes. Acknowledging frames instead cannot tell a dead link from a 96 MiB frame on a slow one. |
 | A new channel for each attempt, 250 ms after a failure, with `TCP_USER_TIMEOUT` of 2 s and a connect timeout of 600 ms | Chosen. It sends nothing extra. |
 
-The tests cover a peer's restart. Real packet loss, where the two kernel timeouts matter, has not been tested.
+In one restart on a local cluster, the link was open again 0.38 s after the peer began to listen. Real packet
+loss, where the two kernel timeouts matter, has not been tested.
 
 ## Requests are measured before they are decoded
 

@@ -42,11 +42,14 @@ public final class ResultText {
     public static String formatResult(BenchResult result) {
         ResultText report = new ResultText();
         report.appendHeadline(result);
-        report.appendTable("Class", result.classes());
-        report.appendTable("Operation", result.operations());
-        report.appendTable("Client site", result.sites());
-        report.appendText("%n");
-        report.appendWorkloadFigures(result);
+        if (result.run().durationSeconds() > 0) {
+            report.appendRates(result);
+            report.appendTable("Class", result.classes());
+            report.appendTable("Operation", result.operations());
+            report.appendTable("Client site", result.sites());
+            report.appendText("%n");
+            report.appendWorkloadFigures(result);
+        }
         report.appendVerification(result);
         return report.text.toString().stripTrailing();
     }
@@ -56,6 +59,9 @@ public final class ResultText {
         appendText(
                 "%s: %,d groups with prefix %s, loaded in %.1f s, measured for %d s%n",
                 run.workload(), run.groupCount(), run.groupPrefix(), run.loadSeconds(), run.durationSeconds());
+    }
+
+    private void appendRates(BenchResult result) {
         appendText(
                 "%,.0f transactions/s, %,.0f commits/s, %.2f%% within budget, %,d failed%s%n",
                 result.transactionsPerSecond(),

@@ -80,8 +80,8 @@ final class RangePlanner {
     private static List<Integer> balanceBounds(List<Integer> bounds, int shardCount) {
         int count = bounds.size();
         double meanSize = (double) shardCount / count;
-        int minSize = (int) Math.min(Math.floor(meanSize), Math.ceil(meanSize * (1 - SIZE_TOLERANCE)));
-        int maxSize = (int) Math.max(Math.ceil(meanSize), Math.floor(meanSize * (1 + SIZE_TOLERANCE)));
+        int minSize = (int) Math.min(Math.floor(meanSize), Math.rint(meanSize * (1 - SIZE_TOLERANCE)));
+        int maxSize = (int) Math.max(Math.ceil(meanSize), Math.rint(meanSize * (1 + SIZE_TOLERANCE)));
         int[] forward = clampBounds(count, bounds::get, shardCount, minSize, maxSize);
         int[] backward =
                 clampBounds(count, index -> shardCount - bounds.get(count - index), shardCount, minSize, maxSize);

@@ -3,8 +3,10 @@ package io.kopra.verify.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.NodeSettings.Capacity;
@@ -22,14 +24,17 @@ import io.kopra.verify.simulation.cluster.SeededRandom;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import io.kopra.verify.simulation.workload.Action;
 import io.kopra.verify.simulation.workload.Ledger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Five sites of one node each, with default timing, for tests that script a schedule. The safety checks are on. */
 final class ScriptedCluster {
@@ -67,9 +72,13 @@ final class ScriptedCluster {
     private final Set<String> groupIds = new TreeSet<>();
 
     ScriptedCluster() {
+        this(Timing.DEFAULT);
+    }
+
+    private ScriptedCluster(Timing timing) {
         ClusterSettings settings = new ClusterSettings(
                 new ClusterSettings.Topology(List.of(1, 1, 1, 1, 1), 0, 4),
-                Timing.DEFAULT,
+                timing,
                 new Capacity(1_000, 1 << 20, 64 << 10, 64 << 10),
                 ReadPolicy.ADAPTIVE,
                 new WalSettings(8 << 10, 64 << 10, 256 << 10),
@@ -89,7 +98,11 @@ final class ScriptedCluster {
 
     /** Returns a running cluster in which {@link #GROUP_ID} is at position 1, led by A, with full replicas at A to C. */
     static ScriptedCluster startWithGroup() {
-        ScriptedCluster script = new ScriptedCluster();
+        return startWithGroup(Timing.DEFAULT);
+    }
+
+    static ScriptedCluster startWithGroup(Timing timing) {
+        ScriptedCluster script = new ScriptedCluster(timing);
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
         script.createGroups(List.of(GROUP_ID));
@@ -243,6 +256,31 @@ final class ScriptedCluster {
     void auditCluster() {
         liveness.checkConvergence(List.copyOf(groupIds));
         liveness.auditRows(List.copyOf(groupIds));
+    }
+
+    /** Submits an operator's change to the node of {@code site} once, and returns null or the error. */
+    @Nullable
+    RequestError changeMembership(int site, MembershipChange.Builder change) {
+        List<Optional<RequestError>> errors = new ArrayList<>();
+        getMachine(site).changeMembership(change.build(), error -> errors.add(Optional.ofNullable(error)));
+        runUntil(() -> !errors.isEmpty());
+        return errors.getFirst().orElse(null);
+    }
+
+    void awaitSettledMembers() {
+        new MembershipChecker(cluster).awaitSettledMap();
+    }
+
+    static Timing createTiming(Duration replacementDelay, Duration scrubInterval) {
+        Timing timing = Timing.DEFAULT;
+        return new Timing(
+                timing.leaseDuration(),
+                timing.maxClockDrift(),
+                timing.procedureTimeout(),
+                timing.promotionDelay(),
+                replacementDelay,
+                timing.deduplicationWindow(),
+                scrubInterval);
     }
 
     static List<String> listGroupIds(int groupCount) {

@@ -94,6 +94,7 @@ final class ConsensusChecker {
             voter.advanceCommitPosition(record.getSkip().getPosition());
         }
         voter.hasRows |= record.hasInstalledState();
+        voter.hasAlteredRows &= !record.hasInstalledState();
         record.getLearnedEntriesList().forEach(entry -> commitEntry(memberId, entry));
         if (record.hasAccepted()) {
             voter.acceptEntries(record.getAccepted());
@@ -227,6 +228,10 @@ final class ConsensusChecker {
                 changedVoter.name,
                 holderCount,
                 stablePosition);
+    }
+
+    void recordAlteredRows(int memberId) {
+        getVoter(memberId).hasAlteredRows = true;
     }
 
     /** The member has deleted the group's shard. */

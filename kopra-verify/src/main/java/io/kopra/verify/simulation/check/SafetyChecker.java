@@ -131,6 +131,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         }
     }
 
+    /** Notes that a script has altered the group's rows on {@code machine}, which may then discard them once. */
+    public void recordAlteredRows(Machine machine, String groupId) {
+        getChecks(groupId).consensus.recordAlteredRows(machine.getData().getMemberId());
+    }
+
     /** Returns the last position that a majority has durably accepted in one ballot. */
     public long getChosenPosition(String groupId) {
         return getChecks(groupId).history.getLastPosition();

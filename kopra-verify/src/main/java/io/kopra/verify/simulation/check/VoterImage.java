@@ -19,6 +19,9 @@ final class VoterImage {
     long lastPosition;
     boolean hasRows = true;
 
+    /** A fault has altered the rows, so the voter may drop them although retention counts on it. */
+    boolean hasAlteredRows;
+
     /** The entries above the commit position. */
     final NavigableMap<Long, Entry> tail = new TreeMap<>();
 
@@ -60,7 +63,7 @@ final class VoterImage {
     }
 
     boolean holdsRowsAt(long position) {
-        return hasRows && commitPosition >= position;
+        return (hasRows || hasAlteredRows) && commitPosition >= position;
     }
 
     void advanceCommitPosition(long position) {

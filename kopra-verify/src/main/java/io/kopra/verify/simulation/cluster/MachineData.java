@@ -94,6 +94,11 @@ public final class MachineData {
         wipesUnseenLoss = false;
     }
 
+    /** For a script that gives an empty node a member id whose data it does not have. */
+    public void allowLossReport() {
+        condition = Condition.MAY_REPORT_LOSS;
+    }
+
     private Runnable tamperWithDisks(Runnable damage) {
         Runnable release = machine.cutPower();
         damage.run();

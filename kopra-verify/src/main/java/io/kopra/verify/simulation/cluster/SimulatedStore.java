@@ -13,6 +13,7 @@ import io.kopra.storage.rows.StoreProgress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,14 @@ public final class SimulatedStore implements OrderedStore {
     /** Returns the number of snapshots that the running process has not closed. */
     public int getOpenSnapshotCount() {
         return openSnapshotCount;
+    }
+
+    /** Changes a row behind the node's back, as a bug or a memory error would. */
+    public void putRow(ByteString key, ByteString value) {
+        Version latest = versions.getLast();
+        Map<Table, RowTree> tables = new HashMap<>(latest.tables);
+        tables.put(Table.ROWS, latest.getTable(Table.ROWS).putValue(key, value));
+        versions.add(new Version(tables, latest.progress));
     }
 
     /** Returns whether any header, row or entry of {@code shard} is stored. */

@@ -32,6 +32,10 @@ public final class Transmission {
         return frame;
     }
 
+    public void replaceFrame(Frame newFrame) {
+        frame = newFrame;
+    }
+
     public void dropFrame() {
         copyCount = 0;
     }

@@ -1,0 +1,253 @@
+package io.kopra.core.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
+import io.kopra.core.proto.MemberReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the planner and the operator's changes against members that copy a shard at once. */
+class MapPlannerTest {
+    private final Set<Integer> downIds = new HashSet<>();
+    private final Set<Integer> deadIds = new HashSet<>();
+    private ShardMap shardMap = createMap(5, 2, 64);
+    private int joinCount;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 10, 50, 200})
+    void addedNodeGetsAnEvenShareWithFewMovesAndFewPeers(int nodesPerSite) {
+        shardMap = createMap(5, nodesPerSite, 4096);
+        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
+        addNode("new", 0);
+        settleMap();
+        assertEvenLoad();
+        assertThat(joinCount).isLessThanOrEqualTo(nodesPerSite < 10 ? 2048 : 6 * 4096 / nodesPerSite);
+        assertThat(countMaxPeers()).isLessThanOrEqualTo(16);
+    }
+
+    @Test
+    void randomChangesKeepTheLoadEvenAndThePeersFew() {
+        SplittableRandom random = new SplittableRandom(1);
+        shardMap = createMap(5, 12, 1024);
+        for (int step = 0; step < 60; step++) {
+            int site = random.nextInt(5);
+            List<Member> members = listMembers(site);
+            if (members.size() <= 9 || (members.size() < 15 && random.nextBoolean())) {
+                addNode("new" + step, site);
+            } else {
+                applyChange(MembershipChange.newBuilder()
+                        .setDecommission(
+                                members.get(random.nextInt(members.size())).getNodeName()));
+            }
+            settleMap();
+            assertEvenLoad();
+            assertThat(countMaxPeers()).isLessThanOrEqualTo(16);
+        }
+    }
+
+    @Test
+    void plannedMovesAreBoundedAndStartOnlyInIntactShards() {
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+        downIds.add(getMember("c0").getMemberId());
+        planOnce(Map.of());
+        assertThat(joinCount).isZero();
+        downIds.clear();
+        planOnce(Map.of());
+        assertThat(joinCount).isEqualTo(4);
+    }
+
+    @Test
+    void replacementMovesExactlyTheShardsOfTheOldNode() {
+        MembershipChange.Builder change = MembershipChange.newBuilder()
+                .setReplace(Replacement.newBuilder()
+                        .setNodeName("a0")
+                        .setNewNodeName("new")
+                        .setNewAddress("new:1"));
+        applyChange(change);
+        assertThat(OperatorChanges.applyChange(shardMap, change.build(), 1)).isSameAs(shardMap);
+        settleMap();
+        assertThat(joinCount).isEqualTo(32);
+        assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("a1", "new");
+    }
+
+    @Test
+    void moveReturnsToTheFormerVoterWhileItsTargetIsDown() {
+        int formerId = getMember("a0").getMemberId();
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+        planOnce(Map.of());
+        downIds.add(getMember("a1").getMemberId());
+        planOnce(Map.of());
+        planOnce(Map.of());
+        assertThat(ShardRecords.getVoterId(shardMap.getShards(0), 0)).isEqualTo(formerId);
+    }
+
+    @Test
+    void deadNodeKeepsItsShardsIfItsSiteHasNoOtherLiveNode() {
+        listMembers(0).forEach(member -> downIds.add(member.getMemberId()));
+        deadIds.addAll(downIds);
+        planOnce(Map.of());
+        assertThat(shardMap.getVersion()).isEqualTo(1);
+    }
+
+    @Test
+    void thirdEmptyVoterOfAShardIsNotAdmitted() {
+        Map<Integer, Long> tokens = new HashMap<>();
+        List.of("a0", "b0", "c0").forEach(name -> tokens.put(getMember(name).getMemberId(), 7L));
+        planOnce(tokens);
+        assertThat(shardMap.getMembersList())
+                .filteredOn(member -> member.getAdmissionToken() == 7)
+                .extracting(Member::getNodeName)
+                .containsExactly("a0", "b0");
+        assertThat(shardMap.getShards(0).getJoinsList()).hasSize(2).allMatch(join -> join.getFormerMemberId() == 0);
+    }
+
+    @Test
+    void changesThatWouldLoseAMajorityOrASiteAreRefusedWithTheReason() {
+        List<Integer> downMemberIds =
+                List.of(getMember("b0").getMemberId(), getMember("c0").getMemberId());
+        assertRefused(
+                MembershipChange.newBuilder().setDrain("a0").addAllDownMemberIds(downMemberIds),
+                "Without a0, shard 0 would have 2 running voters of 5, and it needs 3");
+        assertRefused(MembershipChange.newBuilder().setDrain("z"), "no node named z");
+        assertRefused(MembershipChange.newBuilder().setAdd(createNode("a0", 1)), "taken by node a0");
+        assertRefused(MembershipChange.newBuilder().setAdd(createNode("z", 5)), "Site index 5");
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+        assertRefused(MembershipChange.newBuilder().setDecommission("a1"), "Site a has no other active node");
+        shardMap = createMap(1, 2, 4);
+        assertRefused(MembershipChange.newBuilder().setDrain("a0"), "0 running voters of 1");
+    }
+
+    @Test
+    void largestMapFitsInOneValueAfterTheLossOfFourSites() {
+        shardMap = createMap(5, 200, ShardMaps.MAX_SHARD_COUNT);
+        List<Integer> lostIds = IntStream.rangeClosed(201, 1000).boxed().toList();
+        applyChange(MembershipChange.newBuilder()
+                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds)));
+        assertThat(shardMap.getRecoveryMemberId()).isEqualTo(1);
+        assertThat(shardMap.getShardsList()).allMatch(Shard::getIsRecovering);
+        assertThat(shardMap.getSerializedSize()).isLessThan(Limits.MAX_VALUE_BYTES);
+    }
+
+    private void assertRefused(MembershipChange.Builder change, String reason) {
+        assertThatThrownBy(() -> applyChange(change))
+                .isInstanceOf(KopraException.class)
+                .hasMessageContaining(reason);
+    }
+
+    private void assertEvenLoad() {
+        for (Member member : shardMap.getMembersList()) {
+            double meanCount = (double) shardMap.getShardsCount()
+                    / listMembers(member.getSite()).size();
+            long shardCount = shardMap.getShardsList().stream()
+                    .filter(shard -> shard.getMemberIds(member.getSite()) == member.getMemberId())
+                    .count();
+            assertThat(Math.abs(shardCount - meanCount)).isLessThanOrEqualTo(0.05 * meanCount + 0.5);
+        }
+    }
+
+    private int countMaxPeers() {
+        Map<Integer, Set<Integer>> votersByMemberId = new HashMap<>();
+        for (Shard shard : shardMap.getShardsList()) {
+            shard.getMemberIdsList()
+                    .forEach(id -> votersByMemberId
+                            .computeIfAbsent(id, _ -> new HashSet<>())
+                            .addAll(shard.getMemberIdsList()));
+        }
+        return votersByMemberId.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
+    }
+
+    private void addNode(String name, int site) {
+        applyChange(MembershipChange.newBuilder().setAdd(createNode(name, site)));
+    }
+
+    private void applyChange(MembershipChange.Builder change) {
+        shardMap = OperatorChanges.applyChange(shardMap, change.build(), 1);
+    }
+
+    private void settleMap() {
+        for (int round = 0; round < 100 && !ShardMaps.isSettled(shardMap); round++) {
+            planOnce(shardMap.getMembersList().stream()
+                    .filter(member -> member.getState() == MemberState.INVITED)
+                    .collect(Collectors.toMap(Member::getMemberId, _ -> 1L)));
+        }
+        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
+    }
+
+    private void planOnce(Map<Integer, Long> admissionTokens) {
+        Map<Integer, MemberReport> reports = new HashMap<>();
+        for (Member member : shardMap.getMembersList()) {
+            if (!downIds.contains(member.getMemberId()) && !admissionTokens.containsKey(member.getMemberId())) {
+                reports.put(member.getMemberId(), MemberReport.getDefaultInstance());
+            }
+        }
+        for (int index = 0; index < shardMap.getShardsCount(); index++) {
+            Shard shard = shardMap.getShards(index);
+            int shardIndex = index;
+            shard.getJoinsList()
+                    .forEach(join -> reports.computeIfPresent(
+                            shard.getMemberIds(join.getSite()),
+                            (_, report) -> report.toBuilder()
+                                    .putCopiedJoinEpochs(shardIndex, join.getEpoch())
+                                    .build()));
+        }
+        long previousVersion = shardMap.getVersion();
+        shardMap = MapPlanner.planMap(shardMap, new Observations(reports, downIds, deadIds, admissionTokens));
+        joinCount += (int) shardMap.getShardsList().stream()
+                .flatMap(shard -> shard.getJoinsList().stream())
+                .filter(join -> join.getEpoch() > previousVersion)
+                .count();
+    }
+
+    private Member getMember(String name) {
+        return Objects.requireNonNull(ShardRecords.findMemberByName(shardMap, name));
+    }
+
+    private List<Member> listMembers(int site) {
+        return shardMap.getMembersList().stream()
+                .filter(member -> member.getSite() == site)
+                .toList();
+    }
+
+    private static ShardMap createMap(int siteCount, int nodesPerSite, int shardCount) {
+        List<Site> sites = new ArrayList<>();
+        List<Member> nodes = new ArrayList<>();
+        for (int site = 0; site < siteCount; site++) {
+            String siteName = Character.toString('a' + site);
+            sites.add(Site.newBuilder().setName(siteName).build());
+            for (int index = 0; index < nodesPerSite; index++) {
+                nodes.add(createNode(siteName + index, site));
+            }
+        }
+        return ShardMaps.createShardMap("test", sites, nodes, shardCount);
+    }
+
+    private static Member createNode(String name, int site) {
+        return Member.newBuilder()
+                .setNodeName(name)
+                .setSite(site)
+                .setAddress(name + ":1")
+                .build();
+    }
+}

@@ -1,0 +1,201 @@
+package io.kopra.verify.simulation;
+
+import static io.kopra.verify.simulation.ScriptedCluster.A;
+import static io.kopra.verify.simulation.ScriptedCluster.B;
+import static io.kopra.verify.simulation.ScriptedCluster.C;
+import static io.kopra.verify.simulation.ScriptedCluster.D;
+import static io.kopra.verify.simulation.ScriptedCluster.E;
+import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.Divergence;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Replacement;
+import io.kopra.core.NodeSettings.Timing;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.verify.simulation.cluster.ClusterSettings;
+import io.kopra.verify.simulation.cluster.LinkRule;
+import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.workload.Action;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which shards move between nodes. */
+class MembershipScenarioTest {
+    private ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void plannedMoveOfTheLeaderAndReaderWaitsForNoLease() {
+        replaceNode(A);
+        long slowestNanos = 0;
+        while (!ShardMaps.isSettled(script.cluster.getMembership().getLatestMap())) {
+            slowestNanos = Math.max(slowestNanos, script.commitWrites(B, List.of(GROUP_ID), 1));
+        }
+        assertThat(slowestNanos).isLessThan(LEASE_NANOS / 2);
+        script.awaitSettledMembers();
+        assertThat(script.getMachine(A).getData().getMemberId()).isZero();
+        script.auditCluster();
+    }
+
+    @Test
+    void moveKeepsHalfAcceptedPositionsAndUndeliveredMessagesAndRefusesTheOldLeader() {
+        String receiverId = "receiver";
+        script.createGroups(List.of(receiverId));
+        Runnable deliverMessages =
+                script.dropMessages(sent -> sent.message().getGroupId().equals(receiverId));
+        Action message = script.testbed.registry().createAction();
+        Action send = script.testbed
+                .registry()
+                .createAction(null, List.of(), List.of(new Action.Send(List.of(receiverId), message, true)), 0, 0);
+        script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, send))));
+
+        // The next position reaches A and B only. Then A stops, and its shards move without it.
+        Runnable deliverAccepts = script.dropMessages(sent -> sent.senderSite() == A && sent.receiverSite() > B);
+        script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        Machine oldLeader = script.getMachine(A);
+        Runnable resume = oldLeader.getHardware().pause.addHold();
+        Runnable reconnect = script.addRule(LinkRule.cutLinks((_, receiver) -> receiver.equals(oldLeader)));
+        deliverAccepts.run();
+        replaceNode(A);
+        script.runUntil(() -> ShardMaps.isSettled(script.cluster.getMembership().getLatestMap()));
+        deliverMessages.run();
+        long position = script.commitWrite(A);
+
+        // The old leader wakes with the old map and a queued write, and can send but not receive.
+        ScriptedCluster.PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        ScriptedCluster.PendingResponse read = script.submit(A, script.createRead(GROUP_ID));
+        resume.run();
+        assertThat(write.awaitResponse().hasError()).isTrue();
+        assertThat(read.awaitResponse().hasError()).isTrue();
+        assertThat(script.testbed.checker().getChosenPosition(GROUP_ID)).isBetween(position, position + 1);
+        reconnect.run();
+        script.runUntil(() -> oldLeader.getData().getMemberId() == 0);
+
+        script.auditCluster();
+        assertThat(script.readCount(receiverId, A)).isEqualTo(1);
+    }
+
+    @Test
+    void newMemberListsACopiedCommitToAReaderThatMissedIt() {
+        script.makeReader(GROUP_ID, B);
+        Runnable heal = script.isolateSites(B, E);
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        // E returns for the move, but hears nothing of the commit.
+        Runnable deliverMessages =
+                script.dropMessages(sent -> sent.message().getGroupId().equals(GROUP_ID));
+        heal.run();
+        Runnable reconnectReader = script.isolateSites(B);
+        script.getMachine(D).getData().wipeDisks().run();
+        script.runUntil(() -> script.cluster.getMembership().getLatestMap().getVersion() > 1
+                && ShardMaps.isSettled(script.cluster.getMembership().getLatestMap()));
+        script.runFor(LEASE_NANOS);
+
+        Runnable reconnectHolders = script.isolateSites(A, C);
+        reconnectReader.run();
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, B).getMarkedPosition()).isPositive();
+        deliverMessages.run();
+        assertThat(script.readCount(GROUP_ID, B)).isEqualTo(1);
+        reconnectHolders.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void shardsLeaveADrainedNodeAndReturnWithoutItsOldLeadership() {
+        script.commitWrite(A);
+        Machine added = script.cluster.addMachine(A);
+        commitChange(MembershipChange.newBuilder().setAdd(added.createMember()));
+        script.awaitSettledMembers();
+        commitChange(MembershipChange.newBuilder().setDrain("a1"));
+        script.awaitSettledMembers();
+        assertThat(script.getCounter(A, "dropped_shards")).isEqualTo(4);
+
+        script.cluster.markRetiring(added);
+        commitChange(MembershipChange.newBuilder().setAdd(script.getMachine(A).createMember()));
+        commitChange(MembershipChange.newBuilder().setDecommission(added.getName()));
+        script.awaitSettledMembers();
+        long electionCount = script.getCounter(A, "elections");
+        script.commitWrite(A);
+        assertThat(script.getCounter(A, "elections")).isEqualTo(electionCount + 1);
+        script.auditCluster();
+    }
+
+    @Test
+    void deadNodeIsReplacedAfterTheDelayAndGetsShardsBackWhenItReturns() {
+        Timing timing = Timing.DEFAULT;
+        Duration delay = timing.leaseDuration().multipliedBy(30);
+        script = ScriptedCluster.startWithGroup(ScriptedCluster.createTiming(delay, timing.scrubInterval()));
+        commitChange(MembershipChange.newBuilder()
+                .setAdd(script.cluster.addMachine(C).createMember()));
+        script.awaitSettledMembers();
+        long version = script.cluster.getMembership().getLatestMap().getVersion();
+
+        Runnable restart = script.getMachine(C).cutPower();
+        script.runFor(delay.toNanos() - LEASE_NANOS);
+        assertThat(script.cluster.getMembership().getLatestMap().getVersion()).isEqualTo(version);
+        script.runFor(delay.toNanos());
+        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
+                .allMatch(shard -> shard.getMemberIds(C) != 3 && shard.getJoinsCount() == 0);
+
+        script.commitWrite(A);
+        restart.run();
+        script.awaitSettledMembers();
+        assertThat(script.getMachine(C).getStatus().getShardCount()).isEqualTo(2);
+        script.auditCluster();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, C})
+    void scrubberNamesAndRepairsABusyGroupWithAnAlteredRow(int site) {
+        Duration interval = Timing.DEFAULT.leaseDuration().multipliedBy(5);
+        script = ScriptedCluster.startWithGroup(
+                ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), interval));
+        ByteString groupKey = StoreKeys.createGroupKey(Shards.computeShard(GROUP_ID, 4), GROUP_ID);
+        ByteString alteredKey = groupKey.concat(RowSpace.USER.encodeKey(ByteString.copyFromUtf8("altered")));
+        script.getHardware(site).store.putRow(alteredKey, ByteString.EMPTY);
+        script.testbed.checker().recordAlteredRows(script.getMachine(site), GROUP_ID);
+
+        long endNanos = script.getNowNanos() + 3 * interval.toNanos();
+        while (script.getNowNanos() < endNanos) {
+            script.execute(A, script.createWrite(GROUP_ID));
+            script.runFor(ROUND_TRIP_NANOS / 3);
+        }
+        assertThat(script.getMachine(A).getStatus().getDivergencesList())
+                .singleElement()
+                .matches(divergence -> divergence.getGroupId().equals(GROUP_ID))
+                .extracting(Divergence::getRepairedSitesList)
+                .isEqualTo(List.of(ClusterSettings.Topology.formatSiteName(site)));
+        assertThat(script.getCounter(site, "installed_snapshots")).isEqualTo(1);
+        script.auditCluster();
+    }
+
+    private void replaceNode(int site) {
+        Member spare = script.cluster.addMachine(site).createMember();
+        script.cluster.markRetiring(script.getMachine(site));
+        commitChange(MembershipChange.newBuilder()
+                .setReplace(Replacement.newBuilder()
+                        .setNodeName(script.getMachine(site).getName())
+                        .setNewNodeName(spare.getNodeName())
+                        .setNewAddress(spare.getAddress())));
+    }
+
+    /** Retries as the command line does, because the controller's own changes compete with this one. */
+    private void commitChange(MembershipChange.Builder change) {
+        for (int attempt = 0; attempt < 10 && script.changeMembership(E, change) != null; attempt++) {
+            script.runFor(LEASE_NANOS / 2);
+        }
+        script.runFor(ROUND_TRIP_NANOS);
+    }
+}

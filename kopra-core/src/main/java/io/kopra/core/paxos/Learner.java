@@ -126,6 +126,10 @@ public final class Learner {
                 || context.batches().isBacklogged()) {
             return;
         }
+        // The reply to a request from before a restart may start after entries that this replica has since lost.
+        if (lastSkipped > Math.max(commitPosition, learn.getStablePosition())) {
+            return;
+        }
         // The sender's promise is at least the ballot that chose these entries. It deposes a leader that missed them.
         GroupRecord.Builder record = GroupRecord.newBuilder().setPromisedBallot(learn.getPromisedBallot());
         if (lastSkipped > commitPosition) {

@@ -8,5 +8,6 @@
   <dependencies>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId></dependency>
   </dependencies>
 </project>

@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "verify",
         description = "Check the guarantees under faults.",
-        subcommands = {SimulateCommand.class})
+        subcommands = {SimulateCommand.class, FaultsCommand.class, RecordCommand.class, HistoryCommand.class})
 public final class VerifyCommand {}

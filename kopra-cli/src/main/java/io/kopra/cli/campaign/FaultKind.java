@@ -1,0 +1,31 @@
+package io.kopra.cli.campaign;
+
+/** The faults of a campaign. Each lasts up to a few seconds, and they overlap. */
+enum FaultKind {
+    /** SIGKILL of one node. */
+    KILL,
+    /** SIGKILL of every node of one site or more. */
+    KILL_SITES,
+    KILL_ALL,
+    /** SIGKILL of the leader of a busy group, and then of its successor. */
+    KILL_LEADERS,
+    /** SIGSTOP of one node or two. */
+    PAUSE,
+    /** SIGSTOP of the leader of a busy group. */
+    PAUSE_LEADER,
+    /** Cuts off the site that leads a busy group. */
+    ISOLATE_LEADER,
+    /** Splits the sites into two or three sides. */
+    PARTITION,
+    /** Cuts the links between two sets of sites, which both reach the other sites. */
+    PARTIAL_PARTITION,
+    ONE_WAY_PARTITION,
+    /** Another partition, or none, about every second. */
+    FLAPPING_PARTITION,
+    /** Deletes the data directory of a node, or of two. */
+    WIPE_DISK,
+    /** Replaces a data directory with an earlier copy. */
+    ROLL_BACK_DISK,
+    /** Adds, drains or decommissions a node. */
+    MEMBERSHIP_CHANGE
+}

@@ -1,0 +1,219 @@
+package io.kopra.cli.campaign;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.PeerStatus;
+import io.kopra.cli.admin.MembershipAdmin.View;
+import io.kopra.cli.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Lost disks and membership changes. One runs at a time, beside the transient faults, until the cluster has repaired it;
+ * so no shard loses the data of more than a minority of its voters.
+ */
+final class MemberFaults {
+    /** The time for a node's peers to record progress beyond a copy of its disk. */
+    private static final Duration PROGRESS_DELAY = Duration.ofSeconds(2);
+
+    private final FaultyCluster cluster;
+    private final FaultLog log;
+    private final MemberTracker members;
+    private final String resizedSite;
+    private final Semaphore turn = new Semaphore(1);
+    private boolean hasAddedNode;
+
+    MemberFaults(FaultyCluster cluster, FaultLog log, MemberTracker members, String resizedSite) {
+        this.cluster = cluster;
+        this.log = log;
+        this.members = members;
+        this.resizedSite = resizedSite;
+    }
+
+    private interface Action {
+        void runAction(View view) throws IOException, InterruptedException;
+    }
+
+    void wipeDisks(RandomGenerator random) throws IOException, InterruptedException {
+        runAndAwaitRepair(view -> {
+            List<LocalNode> nodes = cluster.claimNodes(
+                    drawMembers(view, random),
+                    1 + random.nextInt(cluster.getSites().size() / 2));
+            if (nodes.isEmpty()) {
+                return;
+            }
+            cluster.stopNodes(nodes, false);
+            for (LocalNode node : nodes) {
+                members.expectRemoval(getMember(view, node));
+                deleteDirectory(getDataDirectory(node));
+            }
+            log.recordFault(FaultKind.WIPE_DISK, FaultyCluster.getNames(nodes));
+            log.holdFault(random);
+            cluster.startNodes(nodes, false);
+        });
+    }
+
+    /** Restores the copy only after every peer has seen past it, since otherwise a rollback may be undetectable. */
+    void rollBackDisk(RandomGenerator random) throws IOException, InterruptedException {
+        runAndAwaitRepair(view -> {
+            List<LocalNode> nodes = cluster.claimNodes(drawMembers(view, random), 1);
+            if (nodes.isEmpty()) {
+                return;
+            }
+            Member member = getMember(view, nodes.getFirst());
+            Path dataDirectory = getDataDirectory(nodes.getFirst());
+            Path copyDirectory = dataDirectory.resolveSibling("disk-copy");
+            // The copy of a paused node has the incarnation of the lost disk, so only its WAL shows the rollback.
+            boolean isPause = random.nextBoolean();
+            cluster.stopNodes(nodes, isPause);
+            log.recordFault(isPause ? FaultKind.PAUSE : FaultKind.KILL, member.getNodeName() + ", to copy its disk");
+            var _ = log.sleepUnlessEnded(Duration.ofMillis(200));
+            copyDirectory(dataDirectory, copyDirectory);
+            cluster.startNodes(nodes, isPause);
+            if (awaitProgress(member) && awaitClaim(nodes)) {
+                cluster.stopNodes(nodes, false);
+                members.expectRemoval(member);
+                deleteDirectory(dataDirectory);
+                Files.move(copyDirectory, dataDirectory);
+                log.recordFault(FaultKind.ROLL_BACK_DISK, member.getNodeName());
+                cluster.startNodes(nodes, false);
+            } else {
+                deleteDirectory(copyDirectory);
+            }
+        });
+    }
+
+    void changeMembership(RandomGenerator random) throws IOException, InterruptedException {
+        runAndAwaitRepair(view -> {
+            if (!hasAddedNode) {
+                cluster.addNode(resizedSite);
+                hasAddedNode = true;
+            }
+            List<LocalNode> nodes = TransientFaults.shuffleCopy(
+                    cluster.getNodes().stream()
+                            .filter(node -> node.site().equals(resizedSite))
+                            .toList(),
+                    random);
+            LocalNode idleNode = nodes.stream()
+                    .filter(node -> findMember(view, node)
+                            .filter(member -> member.getState() == MemberState.ACTIVE)
+                            .isEmpty())
+                    .findFirst()
+                    .orElse(null);
+            MembershipChange.Builder change = MembershipChange.newBuilder();
+            LocalNode node = idleNode == null ? nodes.getFirst() : idleNode;
+            if (idleNode != null) {
+                change.setAdd(Member.newBuilder()
+                        .setNodeName(node.name())
+                        .setSite(cluster.getSites().indexOf(resizedSite))
+                        .setAddress(cluster.getLocalCluster().getAddress(node)));
+            } else if (random.nextBoolean()) {
+                change.setDrain(node.name());
+            } else {
+                members.expectRemoval(getMember(view, node));
+                change.setDecommission(node.name());
+            }
+            if (commitChange(change)) {
+                log.recordFault(
+                        FaultKind.MEMBERSHIP_CHANGE,
+                        change.getKindCase().name().toLowerCase(Locale.ROOT) + " " + node.name());
+            }
+        });
+    }
+
+    private void runAndAwaitRepair(Action action) throws IOException, InterruptedException {
+        if (!turn.tryAcquire()) {
+            return;
+        }
+        View view = members.awaitView(members::isSettled);
+        if (view != null) {
+            action.runAction(view);
+            if (members.awaitView(members::isSettled) != null) {
+                log.reportProgress("every shard is at its voters");
+            }
+        }
+        turn.release();
+    }
+
+    /** Repeats the change while other faults make it fail or be refused. Returns false if the faults end first. */
+    private boolean commitChange(MembershipChange.Builder change) throws InterruptedException {
+        for (View view = members.awaitView(_ -> true); view != null; view = members.awaitView(_ -> true)) {
+            try {
+                long version = members.getAdmin().submitChange(view, change).getVersion();
+                var _ = members.awaitView(newView -> newView.shardMap().getVersion() >= version);
+                return true;
+            } catch (KopraException e) {
+                log.reportProgress("The membership change will be repeated: " + e.getMessage());
+            }
+        }
+        return false;
+    }
+
+    /** A grant answers a request, which carries the member's progress. Those from before a pause have expired by then. */
+    private boolean awaitProgress(Member member) throws InterruptedException {
+        return log.sleepUnlessEnded(PROGRESS_DELAY.multipliedBy(2))
+                && members.awaitView(view -> view.isRunning(member)
+                                && view.getStatus(member).getPeersList().stream()
+                                        .allMatch(PeerStatus::getHasGrant))
+                        != null
+                && log.sleepUnlessEnded(PROGRESS_DELAY);
+    }
+
+    private boolean awaitClaim(List<LocalNode> nodes) throws IOException, InterruptedException {
+        while (log.sleepUnlessEnded(Duration.ofMillis(100))) {
+            if (!cluster.claimNodes(nodes, 1).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the nodes that store shards, in random order. */
+    private List<LocalNode> drawMembers(View view, RandomGenerator random) {
+        return TransientFaults.shuffleCopy(
+                cluster.getNodes().stream()
+                        .filter(node -> findMember(view, node)
+                                .filter(member -> member.getShardCount() > 0)
+                                .isPresent())
+                        .toList(),
+                random);
+    }
+
+    private static Optional<Member> findMember(View view, LocalNode node) {
+        return view.shardMap().getMembersList().stream()
+                .filter(member -> member.getNodeName().equals(node.name()))
+                .findFirst();
+    }
+
+    private static Member getMember(View view, LocalNode node) {
+        return findMember(view, node).orElseThrow();
+    }
+
+    private Path getDataDirectory(LocalNode node) {
+        return cluster.getLocalCluster().getDataDirectory(node.name());
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    private static void deleteDirectory(Path directory) throws IOException {
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+}

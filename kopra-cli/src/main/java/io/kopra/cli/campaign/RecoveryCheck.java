@@ -1,0 +1,111 @@
+package io.kopra.cli.campaign;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.TextFormat;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.ClusterStatus;
+import io.kopra.cli.admin.MembershipAdmin.View;
+import io.kopra.client.AdminClient;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.verify.history.Guarantee;
+import io.kopra.verify.history.record.Groups;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Waits until the cluster has repaired itself with no client's help, and then compares the replicas of every group. */
+record RecoveryCheck(FaultyCluster cluster, FaultLog log, MemberTracker members, AdminClient admin, long seed) {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
+
+    void awaitRecovery(Duration timeout) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (String problem = findProblem(); problem != null; problem = findProblem()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                log.recordFailure(
+                        Guarantee.RECOVERY, "%d s after the last fault: %s".formatted(timeout.toSeconds(), problem));
+                return;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        log.reportProgress("fully replicated");
+    }
+
+    private @Nullable String findProblem() throws IOException, InterruptedException {
+        cluster.restartCrashedNodes();
+        View view = members.findView();
+        if (view == null) {
+            return "no node has the newest shard map";
+        }
+        ClusterStatus status = ClusterStatus.fetchStatus(admin, view.shardMap(), NODE_TIMEOUT);
+        if (!status.isFullyReplicated() || status.outboxGroupCount() > 0 || !ShardMaps.isSettled(view.shardMap())) {
+            return "not fully replicated: "
+                    + status.nodes().stream()
+                            .map(node -> "%s %s, %d outboxes"
+                                    .formatted(node.name(), node.problems(), node.outboxGroupCount()))
+                            .toList();
+        }
+        for (int group = 0; group < Groups.GROUP_COUNT; group++) {
+            String problem = findProblem(view.shardMap(), Groups.formatGroupId(seed, group));
+            if (problem != null) {
+                return problem;
+            }
+        }
+        return null;
+    }
+
+    /** Every voter must have committed its whole log, and the full sites must hold the same rows. */
+    private @Nullable String findProblem(ShardMap shardMap, String groupId) {
+        List<Integer> voterIds = shardMap.getShards(Shards.computeShard(groupId, shardMap.getShardsCount()))
+                .getMemberIdsList();
+        List<Member> voters = shardMap.getMembersList().stream()
+                .filter(member -> voterIds.contains(member.getMemberId()))
+                .toList();
+        DescribeReplicaRequest request = DescribeReplicaRequest.newBuilder()
+                .setGroupId(groupId)
+                .setIncludesChecksum(true)
+                .build();
+        Map<String, ReplicaStatus> replicasBySite = new TreeMap<>();
+        for (AdminClient.NodeResult<ReplicaStatus> result :
+                admin.callMembers(voters, address -> admin.describeReplica(address, request, NODE_TIMEOUT))) {
+            if (result.value() == null) {
+                return result.failure();
+            }
+            replicasBySite.put(shardMap.getSites(result.member().getSite()).getName(), result.value());
+        }
+        long lastPosition = replicasBySite.values().stream()
+                .mapToLong(ReplicaStatus::getLastPosition)
+                .max()
+                .orElse(0);
+        Collection<ReplicaStatus> fullReplicas = Maps.filterEntries(
+                        replicasBySite,
+                        entry -> entry.getValue().getFullSitesList().contains(entry.getKey()))
+                .values();
+        boolean isResolved =
+                replicasBySite.values().stream().allMatch(replica -> replica.getCommitPosition() == lastPosition)
+                        && fullReplicas.stream().allMatch(ReplicaStatus::getHasRows);
+        boolean hasEqualRows =
+                fullReplicas.stream().map(ReplicaStatus::getChecksum).distinct().count() <= 1;
+        if (isResolved && hasEqualRows) {
+            return null;
+        }
+        String replicas = "group %s has the replicas %s"
+                .formatted(
+                        groupId,
+                        Maps.transformValues(
+                                replicasBySite, TextFormat.printer().emittingSingleLine(true)::printToString));
+        if (!isResolved) {
+            return replicas;
+        }
+        log.recordFailure(Guarantee.REPLICA_EQUALITY, "The checksums differ: " + replicas);
+        return null;
+    }
+}

@@ -1,0 +1,66 @@
+package io.kopra.cli.command;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.KopraCommand;
+import io.kopra.cli.framework.Terminal;
+import io.kopra.client.ClientConfig;
+import io.kopra.verify.history.HistoryFile;
+import io.kopra.verify.history.record.Recorder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "record",
+        description =
+                "Load an existing cluster and record every call, for `verify history`. Recorders with one seed share their groups, so a new run needs a new seed.")
+final class RecordCommand implements KopraCommand {
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            defaultValue = "${env:KOPRA_CONFIG}",
+            description = "The client configuration. Default: KOPRA_CONFIG.")
+    @Nullable
+    Path configFile;
+
+    @Option(
+            names = "--site",
+            paramLabel = "SITE",
+            split = ",",
+            description = "Sites to act as a client of. Default: all.")
+    List<String> sites = new ArrayList<>();
+
+    @Option(names = "--output", paramLabel = "FILE", required = true, description = "The history to create.")
+    Path outputFile = Path.of("");
+
+    @Mixin
+    RecordingOptions recording = new RecordingOptions();
+
+    @Override
+    public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
+        recording.checkValues();
+        ClientConfig config = ClientConfig.loadFile(ConnectionOptions.requireConfigFile(configFile));
+        Set<String> knownSites = config.seeds().keySet();
+        checkArgument(knownSites.containsAll(sites), "Unknown --site in %s; the sites are %s", sites, knownSites);
+        try (HistoryFile history = new HistoryFile(outputFile, recording.seed);
+                Recorder recorder = new Recorder(
+                        config, List.copyOf(sites.isEmpty() ? knownSites : new TreeSet<>(sites)), history)) {
+            recorder.runWorkload(recording.duration, recording.operationsPerSecond, terminal::printProgress);
+            terminal.printProgress("Reading every group");
+            recorder.finishHistory(recording.recoveryTimeout);
+        }
+        return CommandResult.createSuccess(
+                Map.of("history_file", outputFile.toString()),
+                "Wrote %s. Check it with `kopra verify history`.".formatted(outputFile));
+    }
+}

@@ -14,11 +14,13 @@ import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
 import io.netty.channel.EventLoop;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -183,9 +185,16 @@ final class BatchStream {
     }
 
     static String describeStatus(Status status) {
-        String detail = status.getCause() == null
+        if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+            return "no answer within the timeout";
+        }
+        Throwable cause = status.getCause() == null ? null : Throwables.getRootCause(status.getCause());
+        if (cause instanceof ClosedChannelException) {
+            return "the connection was closed";
+        }
+        String detail = cause == null
                 ? status.getDescription()
-                : Throwables.getRootCause(status.getCause()).toString();
+                : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
         return detail == null ? "the stream ended with " + status.getCode() : detail;
     }
 

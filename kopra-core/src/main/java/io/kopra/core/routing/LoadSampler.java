@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Finds the busiest groups from a sample of the requests. */
 public final class LoadSampler {
-    private static final int SAMPLE_PERIOD = 17;
+    private static final int SAMPLES_PER_WINDOW = 2_048;
     private static final int MAX_SAMPLED_GROUPS = 16_384;
     private static final int REPORTED_GROUPS = 10;
     private static final long WINDOW_NANOS = 2_000_000_000L;
@@ -15,11 +15,18 @@ public final class LoadSampler {
     private Map<String, Integer> sampleCounts = new HashMap<>();
     private Map<String, Integer> previousCounts = Map.of();
     private long windowStartNanos;
-    private int requestCount;
+    private long windowRequestCount;
+    private long requestsUntilSample = 1;
+
+    /** Follows the load of the previous window. It is odd, so that alternating requests are all sampled. */
+    private long samplePeriod = 1;
+
+    private long previousSamplePeriod = 1;
 
     void countRequest(String groupId) {
-        if (++requestCount == SAMPLE_PERIOD) {
-            requestCount = 0;
+        windowRequestCount++;
+        if (--requestsUntilSample == 0) {
+            requestsUntilSample = samplePeriod;
             if (sampleCounts.size() < MAX_SAMPLED_GROUPS || sampleCounts.containsKey(groupId)) {
                 sampleCounts.merge(groupId, 1, Integer::sum);
             }
@@ -31,6 +38,10 @@ public final class LoadSampler {
             windowStartNanos = nowNanos;
             previousCounts = sampleCounts;
             sampleCounts = new HashMap<>();
+            previousSamplePeriod = samplePeriod;
+            samplePeriod = (windowRequestCount / SAMPLES_PER_WINDOW) | 1;
+            requestsUntilSample = samplePeriod;
+            windowRequestCount = 0;
         }
     }
 
@@ -44,7 +55,7 @@ public final class LoadSampler {
                 .limit(REPORTED_GROUPS)
                 .map(count -> GroupLoad.newBuilder()
                         .setGroupId(count.getKey())
-                        .setRequestsPerSecond((int) (count.getValue() * SAMPLE_PERIOD * 1e9 / WINDOW_NANOS))
+                        .setRequestsPerSecond((int) (count.getValue() * previousSamplePeriod * 1e9 / WINDOW_NANOS))
                         .build())
                 .toList();
     }

@@ -8,10 +8,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Increments a counter. In the group "slow" it first waits for the gate, which keeps a message in flight. */
 public final class GatedIncrement implements Procedure {
-    static final String NAME = "test.gated-increment";
-    static final Key COUNT_KEY = Key.fromText("count");
+    public static final String NAME = "test.gated-increment";
+    public static final Key COUNT_KEY = Key.fromText("count");
 
-    static volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
+    public static volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
     @Override
     public String getName() {

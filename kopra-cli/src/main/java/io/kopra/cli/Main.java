@@ -7,6 +7,7 @@ import io.kopra.cli.command.BenchMergeCommand;
 import io.kopra.cli.command.CallCommand;
 import io.kopra.cli.command.CertCommand;
 import io.kopra.cli.command.ClusterCommand;
+import io.kopra.cli.command.ConsoleCommand;
 import io.kopra.cli.command.DeadLetterCommand;
 import io.kopra.cli.command.DeleteCommand;
 import io.kopra.cli.command.DemoCommand;
@@ -53,6 +54,7 @@ public final class Main {
             GroupCommand.class,
             DeadLetterCommand.class,
             StatusCommand.class,
+            ConsoleCommand.class,
             DeployCommand.class,
             CertCommand.class,
             StartCommand.class,

@@ -198,7 +198,9 @@ final class NodeInstance {
 
     /** Metrics leave these out: the JVM's own meters have them, and the heap sizes are not totals. */
     private NodeStatus readStatusWithUsage() {
-        return readStatus()
+        return resources
+                .getRequestMetrics()
+                .fillStatus(readStatus())
                 .setCpuTimeNanos(resources.getUsage().getCpuNanos())
                 .putCounters("heap_used_bytes", resources.getUsage().getHeapUsedBytes())
                 .putCounters("heap_after_gc_bytes", resources.getUsage().getHeapAfterCollectionBytes())

@@ -9,7 +9,6 @@ import io.kopra.client.AdminClient.NodeResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 
 /**
@@ -39,23 +38,9 @@ public record ClusterStatus(
 
     public record SiteSummary(String name, boolean isWitnessOnly, int nodeCount, int liveNodeCount) {}
 
-    /** Asks every member of {@code shardMap}, or of a newer map if one of them has it. */
     public static ClusterStatus fetchStatus(AdminClient admin, ShardMap shardMap, Duration nodeTimeout)
             throws InterruptedException {
-        List<NodeResult<NodeStatus>> results = admin.getStatuses(shardMap, nodeTimeout);
-        for (NodeResult<NodeStatus> result : results) {
-            if (result.value() != null && result.value().getShardMapVersion() > shardMap.getVersion()) {
-                try {
-                    ShardMap newerMap = admin.fetchShardMap(result.member().getAddress(), nodeTimeout)
-                            .get();
-                    return summarizeCluster(newerMap, admin.getStatuses(newerMap, nodeTimeout));
-                } catch (ExecutionException _) {
-                    // The node has just failed. The summary names the difference in versions.
-                    break;
-                }
-            }
-        }
-        return summarizeCluster(shardMap, results);
+        return NodeStatuses.fetchStatuses(admin, shardMap, nodeTimeout).summarizeCluster();
     }
 
     static ClusterStatus summarizeCluster(ShardMap shardMap, List<NodeResult<NodeStatus>> results) {

@@ -7,18 +7,20 @@ import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.AdminClient.NodeResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * One member of the shard map, as it reports itself.
  *
  * @param state {@code running}, {@code starting}, {@code empty} or {@code unreachable}
- * @param isVoting it runs as the member that the shard map names, and can write to its disk
+ * @param isVoting it runs as the member that the shard map names, can write to its disk, and reaches a majority
  * @param problems why it is not fully replicated; empty if it is
  */
 public record NodeSummary(
@@ -65,7 +67,11 @@ public record NodeSummary(
                 member.getMemberId(),
                 isLive ? status.getState().name().toLowerCase(Locale.ROOT) : "unreachable",
                 isLive,
-                isRunning && isMember && !status.getIsWalStalled() && !status.getIsDiskFull(),
+                isRunning
+                        && isMember
+                        && !status.getIsWalStalled()
+                        && !status.getIsDiskFull()
+                        && !isCutOff(shardMap, status),
                 status.getIncarnation(),
                 status.getShardCount(),
                 status.getLaggingGroupCount(),
@@ -84,7 +90,17 @@ public record NodeSummary(
                 new TreeMap<>(status.getCountersMap()));
     }
 
+    /** The caller may reach a node that its peers cannot, over another network or from inside its site. */
+    private static boolean isCutOff(ShardMap shardMap, NodeStatus status) {
+        Map<String, Boolean> isLostBySite = status.getPeersList().stream()
+                .collect(Collectors.toMap(PeerStatus::getSiteName, PeerStatus::getIsSuspected, Boolean::logicalAnd));
+        return Collections.frequency(isLostBySite.values(), true) > shardMap.getSitesCount() / 2;
+    }
+
     private static void addProblems(List<String> problems, ShardMap shardMap, NodeStatus status) {
+        if (isCutOff(shardMap, status)) {
+            problems.add("reaches no majority of the sites");
+        }
         if (status.getIsWalStalled()) {
             problems.add("WAL is stalled");
         }

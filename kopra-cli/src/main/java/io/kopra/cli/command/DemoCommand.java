@@ -10,12 +10,14 @@ import io.kopra.bench.WorkloadKind;
 import io.kopra.cli.cluster.ClusterOptions;
 import io.kopra.cli.cluster.LocalCluster;
 import io.kopra.cli.cluster.OwnedCluster;
+import io.kopra.cli.console.ConsoleServer;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -30,6 +32,7 @@ public final class DemoCommand implements KopraCommand {
     private static final int WARMUP_SECONDS = 5;
     private static final int MAILBOX_COUNT = 1_000;
     private static final double TRANSACTIONS_PER_SECOND = 200;
+    private static final Duration CONSOLE_START_TIMEOUT = Duration.ofSeconds(30);
 
     /** With fewer cores, five optimizing compilers take the CPU from the traffic for longer than the demo lasts. */
     private static final int MIN_CORES_FOR_OPTIMIZING_COMPILER = 8;
@@ -55,14 +58,17 @@ public final class DemoCommand implements KopraCommand {
         }
         Path directory = Files.createTempDirectory("kopra-demo-");
         terminal.printProgress("Starting five sites, 30 to 90 ms apart, in " + directory);
-        try (OwnedCluster owner = OwnedCluster.startCluster(directory, options)) {
-            return runDemo(owner.getCluster(), runner, terminal);
+        try (OwnedCluster owner = OwnedCluster.startCluster(directory, options);
+                ConsoleServer console = ConsoleServer.startServer(
+                        owner.getCluster().createDirectClientConfig(), 0, CONSOLE_START_TIMEOUT)) {
+            terminal.printProgress("Console: " + console.getUri());
+            return runDemo(owner.getCluster(), console, runner, terminal);
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
-    private CommandResult runDemo(LocalCluster cluster, BenchRunner runner, Terminal terminal)
+    private CommandResult runDemo(LocalCluster cluster, ConsoleServer console, BenchRunner runner, Terminal terminal)
             throws IOException, InterruptedException {
         terminal.printProgress("Each line is one second of mail traffic, with the latency at each site.");
         CommandResult result = BenchCommand.describeResult(
@@ -73,7 +79,7 @@ public final class DemoCommand implements KopraCommand {
             return result;
         }
         terminal.printLine(result.text());
-        terminal.printLine(formatInstructions(cluster));
+        terminal.printLine(formatInstructions(cluster, console));
         try {
             new CountDownLatch(1).await();
         } catch (InterruptedException _) {
@@ -91,10 +97,11 @@ public final class DemoCommand implements KopraCommand {
         return options;
     }
 
-    private static String formatInstructions(LocalCluster cluster) {
+    private static String formatInstructions(LocalCluster cluster, ConsoleServer console) {
         return """
 
-                The cluster stays up until Ctrl-C, which deletes it. To connect from another terminal:
+                The cluster stays up until Ctrl-C, which deletes it. Its console is at %4$s
+                To connect from another terminal:
 
                   export KOPRA_CONFIG=%2$s
                   %1$s put alice greeting hello
@@ -104,6 +111,7 @@ public final class DemoCommand implements KopraCommand {
                 """.formatted(
                         System.getenv().getOrDefault("KOPRA_LAUNCHER", "kopra"),
                         cluster.getClientConfigFile(),
-                        cluster.getDirectory());
+                        cluster.getDirectory(),
+                        console.getUri());
     }
 }

@@ -2,6 +2,7 @@ package io.kopra.cli.command;
 
 import com.google.gson.JsonObject;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.CatchUp;
 import io.kopra.cli.admin.ClusterStatus;
 import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.cli.framework.CommandResult;
@@ -31,9 +32,6 @@ public final class StatusCommand implements KopraCommand {
             description = "A node that does not answer in this time counts as down. Default: 2.")
     Duration nodeTimeout = ClusterStatus.DEFAULT_NODE_TIMEOUT;
 
-    /** {@code secondsLeft} is null while the number of lagging groups does not fall. */
-    record CatchUp(long groupsPerSecond, @Nullable Long secondsLeft) {}
-
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
         try (AdminClient admin = connection.openAdminClient()) {
@@ -46,19 +44,12 @@ public final class StatusCommand implements KopraCommand {
                 Thread.sleep(CATCH_UP_SAMPLE_INTERVAL.minusNanos(System.nanoTime() - firstSampleNanos));
                 double elapsedSeconds = (System.nanoTime() - firstSampleNanos) / 1e9;
                 status = ClusterStatus.fetchStatus(admin, shardMap, nodeTimeout);
-                catchUp = estimateCatchUp(earlierCount, status.laggingGroupCount(), elapsedSeconds);
+                catchUp = CatchUp.estimateCatchUp(earlierCount, status.laggingGroupCount(), elapsedSeconds);
             }
             JsonObject json = Json.convertToObject(status);
             json.add("catch_up", catchUp == null ? null : Json.convertToObject(catchUp));
             return CommandResult.createSuccess(json, formatStatus(status, catchUp));
         }
-    }
-
-    private static CatchUp estimateCatchUp(long earlierCount, long laggingCount, double elapsedSeconds) {
-        double groupsPerSecond = Math.max(0, earlierCount - laggingCount) / elapsedSeconds;
-        return new CatchUp(
-                Math.round(groupsPerSecond),
-                groupsPerSecond == 0 ? null : (Long) (long) Math.ceil(laggingCount / groupsPerSecond));
     }
 
     private static String formatStatus(ClusterStatus status, @Nullable CatchUp catchUp) {

@@ -1,6 +1,7 @@
 package io.kopra.server.observe;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Request.OperationCase;
 import io.kopra.api.proto.Response;
 import io.micrometer.core.instrument.Counter;
@@ -8,9 +9,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /** Request latency by operation, and errors by code. Any thread may call it. */
@@ -20,6 +24,18 @@ public final class RequestMetrics {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    /** The errors that the cluster causes, rather than the request. */
+    private static final Set<ErrorCode> FAILURE_CODES = EnumSet.of(
+            ErrorCode.NO_MAJORITY,
+            ErrorCode.UNAVAILABLE,
+            ErrorCode.OVERLOADED,
+            ErrorCode.DISK_FULL,
+            ErrorCode.OUTCOME_UNKNOWN);
+
+    // Finer than the timers, whose buckets are few because each is a Prometheus series.
+    private final LatencyHistogram readLatencies = new LatencyHistogram();
+    private final LatencyHistogram commitLatencies = new LatencyHistogram();
+    private final AtomicLong failedRequestCount = new AtomicLong();
     private final Timer readTimer;
     private final Timer commitTimer;
     private final Map<ErrorCode, Counter> errorCounters = new EnumMap<>(ErrorCode.class);
@@ -38,13 +54,24 @@ public final class RequestMetrics {
             recordError(response.getError().getCode());
         }
         if (operation == OperationCase.READ || operation == OperationCase.COMMIT) {
-            Timer timer = operation == OperationCase.READ ? readTimer : commitTimer;
-            timer.record(System.nanoTime() - arrivalNanos, TimeUnit.NANOSECONDS);
+            long durationNanos = System.nanoTime() - arrivalNanos;
+            boolean isRead = operation == OperationCase.READ;
+            (isRead ? readTimer : commitTimer).record(durationNanos, TimeUnit.NANOSECONDS);
+            (isRead ? readLatencies : commitLatencies).recordDuration(durationNanos);
         }
     }
 
     public void recordError(ErrorCode code) {
         Objects.requireNonNull(errorCounters.get(code)).increment();
+        if (FAILURE_CODES.contains(code)) {
+            failedRequestCount.incrementAndGet();
+        }
+    }
+
+    public NodeStatus.Builder fillStatus(NodeStatus.Builder status) {
+        return status.addAllReadLatencies(readLatencies.listBuckets())
+                .addAllCommitLatencies(commitLatencies.listBuckets())
+                .setFailedRequestCount(failedRequestCount.get());
     }
 
     private static Timer createTimer(MeterRegistry registry, String operation) {

@@ -1,0 +1,41 @@
+package io.kopra.cli.admin;
+
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.client.AdminClient;
+import io.kopra.client.AdminClient.NodeResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+
+/** The answer of each member of {@code shardMap} to one status request. */
+public record NodeStatuses(ShardMap shardMap, List<NodeResult<NodeStatus>> results) {
+    /** Asks every member of {@code shardMap}, or of a newer map if one of them has it. */
+    public static NodeStatuses fetchStatuses(AdminClient admin, ShardMap shardMap, Duration nodeTimeout)
+            throws InterruptedException {
+        List<NodeResult<NodeStatus>> results = admin.getStatuses(shardMap, nodeTimeout);
+        for (NodeResult<NodeStatus> result : results) {
+            if (result.value() != null && result.value().getShardMapVersion() > shardMap.getVersion()) {
+                try {
+                    ShardMap newerMap = admin.fetchShardMap(result.member().getAddress(), nodeTimeout)
+                            .get();
+                    return new NodeStatuses(newerMap, admin.getStatuses(newerMap, nodeTimeout));
+                } catch (ExecutionException _) {
+                    // The node has just failed. The summary names the difference in versions.
+                    break;
+                }
+            }
+        }
+        return new NodeStatuses(shardMap, results);
+    }
+
+    /** Returns the statuses of the nodes that answered. */
+    public List<NodeStatus> listAnswers() {
+        return results.stream().map(NodeResult::value).filter(Objects::nonNull).toList();
+    }
+
+    public ClusterStatus summarizeCluster() {
+        return ClusterStatus.summarizeCluster(shardMap, results);
+    }
+}

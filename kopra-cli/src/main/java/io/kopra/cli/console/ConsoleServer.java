@@ -1,0 +1,72 @@
+package io.kopra.cli.console;
+
+import com.google.common.io.Closer;
+import com.sun.net.httpserver.HttpServer;
+import io.kopra.client.AdminClient;
+import io.kopra.client.ClientConfig;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Serves the read-only console of one cluster on loopback. */
+public final class ConsoleServer implements AutoCloseable {
+    private static final String LOOPBACK_ADDRESS = "127.0.0.1";
+
+    private final Closer resources;
+    private final int port;
+
+    private ConsoleServer(Closer resources, int port) {
+        this.resources = resources;
+        this.port = port;
+    }
+
+    /**
+     * Returns once the cluster has answered.
+     *
+     * @param config needs an admin certificate
+     * @param port 0 for a free one
+     */
+    public static ConsoleServer startServer(ClientConfig config, int port, Duration timeout)
+            throws IOException, InterruptedException {
+        Closer resources = Closer.create();
+        try {
+            AdminClient admin = new AdminClient(config);
+            resources.register(admin::close);
+            ClusterPoller poller = ClusterPoller.startPoller(admin, timeout);
+            resources.register(poller::close);
+            ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+            resources.register(executor::close);
+            HttpServer server = bindServer(port);
+            resources.register(() -> server.stop(0));
+            server.createContext("/", new ConsoleHandler(poller));
+            server.setExecutor(executor);
+            server.start();
+            return new ConsoleServer(resources, server.getAddress().getPort());
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    public URI getUri() {
+        return URI.create("http://%s:%d/".formatted(LOOPBACK_ADDRESS, port));
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+
+    private static HttpServer bindServer(int port) throws IOException {
+        try {
+            return HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK_ADDRESS), port), 0);
+        } catch (BindException e) {
+            throw new IOException("Cannot listen on %s:%d: %s".formatted(LOOPBACK_ADDRESS, port, e.getMessage()), e);
+        }
+    }
+}

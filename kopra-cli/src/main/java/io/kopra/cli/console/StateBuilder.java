@@ -1,0 +1,110 @@
+package io.kopra.cli.console;
+
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.cli.admin.CatchUp;
+import io.kopra.cli.admin.ClusterStatus;
+import io.kopra.cli.admin.NodeStatuses;
+import io.kopra.cli.console.ConsoleState.HotGroup;
+import io.kopra.cli.console.ConsoleState.Sample;
+import io.kopra.cli.console.Traffic.StatusPair;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Derives rates and trends from successive statuses of the nodes. Not thread-safe. */
+final class StateBuilder {
+    static final int MAX_SAMPLES = 300;
+    private static final int MAX_HOTTEST_GROUPS = 5;
+
+    /** The catch-up rate is the mean of this many samples. */
+    private static final int CATCH_UP_SAMPLES = 10;
+
+    private final List<Sample> history = new ArrayList<>();
+    private Map<ProcessId, NodeStatus> previousStatuses = Map.of();
+    private long previousTimeMs;
+    private long peakLaggingGroupCount;
+
+    /** Totals start at zero in each process. */
+    private record ProcessId(int memberId, int incarnation) {}
+
+    /** {@code timeMs} is when the statuses were requested, and increases with each call. */
+    ConsoleState addStatuses(NodeStatuses statuses, long timeMs) {
+        ClusterStatus cluster = statuses.summarizeCluster();
+        List<NodeStatus> answers = statuses.listAnswers();
+        Map<ProcessId, NodeStatus> currentStatuses = new HashMap<>();
+        List<StatusPair> pairs = new ArrayList<>();
+        for (NodeStatus status : answers) {
+            if (status.getState() == NodeState.RUNNING) {
+                ProcessId processId = new ProcessId(status.getMemberId(), status.getIncarnation());
+                currentStatuses.put(processId, status);
+                NodeStatus earlier = previousStatuses.get(processId);
+                if (earlier != null) {
+                    pairs.add(new StatusPair(earlier, status));
+                }
+            }
+        }
+        if (previousTimeMs > 0) {
+            addSample(cluster, pairs, timeMs);
+        }
+        previousStatuses = currentStatuses;
+        previousTimeMs = timeMs;
+        long laggingCount = cluster.laggingGroupCount();
+        peakLaggingGroupCount = laggingCount == 0 ? 0 : Math.max(peakLaggingGroupCount, laggingCount);
+        return new ConsoleState(
+                timeMs,
+                cluster,
+                SiteLink.summarizeLinks(answers),
+                listHottestGroups(answers),
+                peakLaggingGroupCount,
+                estimateCatchUp(laggingCount, timeMs),
+                List.copyOf(history));
+    }
+
+    private void addSample(ClusterStatus cluster, List<StatusPair> pairs, long timeMs) {
+        double elapsedSeconds = (timeMs - previousTimeMs) / 1e3;
+        Map<String, Traffic> trafficBySite = new TreeMap<>();
+        pairs.stream()
+                .collect(Collectors.groupingBy(pair -> pair.later().getSiteName()))
+                .forEach((site, sitePairs) ->
+                        trafficBySite.put(site, Traffic.measureTraffic(sitePairs, elapsedSeconds)));
+        if (history.size() == MAX_SAMPLES) {
+            history.removeFirst();
+        }
+        history.add(new Sample(
+                timeMs,
+                Traffic.measureTraffic(pairs, elapsedSeconds),
+                trafficBySite,
+                cluster.laggingGroupCount(),
+                cluster.oldestMessageAgeMs()));
+    }
+
+    /** Measures from the highest recent count, because a returning site first learns what it lacks. */
+    private CatchUp estimateCatchUp(long laggingCount, long timeMs) {
+        return history.reversed().stream()
+                .limit(CATCH_UP_SAMPLES)
+                .max(Comparator.comparingLong(Sample::laggingGroupCount))
+                .map(highest -> CatchUp.estimateCatchUp(
+                        highest.laggingGroupCount(), laggingCount, (timeMs - highest.timeMs()) / 1e3))
+                .orElse(new CatchUp(0, null));
+    }
+
+    /** A forwarded request counts at two nodes, so the loads of one group are not added. */
+    private static List<HotGroup> listHottestGroups(List<NodeStatus> statuses) {
+        Set<String> listedGroupIds = new HashSet<>();
+        return statuses.stream()
+                .flatMap(status -> status.getHottestGroupsList().stream()
+                        .map(load ->
+                                new HotGroup(load.getGroupId(), status.getNodeName(), load.getRequestsPerSecond())))
+                .sorted(Comparator.comparingInt(HotGroup::requestsPerSecond).reversed())
+                .filter(group -> listedGroupIds.add(group.groupId()))
+                .limit(MAX_HOTTEST_GROUPS)
+                .toList();
+    }
+}

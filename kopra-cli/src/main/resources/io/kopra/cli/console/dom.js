@@ -1,0 +1,96 @@
+/** Element construction and number formats. Strings become text nodes, never markup. */
+
+/** @typedef {Node | string} Child */
+
+const DECIMAL_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 2 });
+const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (element === null) {
+    throw new Error(`The page has no element with id ${id}`);
+  }
+  return element;
+}
+
+/**
+ * @param {string} tagName
+ * @param {string} className
+ * @param {Child[]} children
+ */
+export function createElement(tagName, className, ...children) {
+  const element = document.createElement(tagName);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {string} tagName
+ * @param {Record<string, string | number>} attributes
+ * @param {Child[]} children
+ */
+export function createSvgElement(tagName, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tagName);
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, String(value)));
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Replaces the children only if they differ, so that a refresh keeps the selection and the focus.
+ * @param {Element} parent
+ * @param {Node[]} children
+ */
+export function updateChildren(parent, ...children) {
+  const isUnchanged = parent.childNodes.length === children.length
+    && children.every((child, index) => child.isEqualNode(parent.childNodes[index]));
+  if (!isUnchanged) {
+    parent.replaceChildren(...children);
+  }
+}
+
+/**
+ * @template Row
+ * @param {Row[]} rows
+ * @param {[title: string, className: string, renderCell: (row: Row) => Child][]} columns
+ */
+export function createTable(rows, columns) {
+  const headerCells = columns.map(([title, className]) => createElement("th", className, title));
+  const bodyRows = rows.map((row) =>
+    createElement("tr", "", ...columns.map(([, className, renderCell]) => createElement("td", className, renderCell(row)))));
+  return createElement("table", "",
+    createElement("thead", "", createElement("tr", "", ...headerCells)),
+    createElement("tbody", "", ...bodyRows));
+}
+
+/** @param {number} fraction from 0 to 1 */
+export function createBar(fraction) {
+  const filledPart = createElement("div", "");
+  filledPart.style.width = `${Math.round(100 * fraction)}%`;
+  return createElement("div", "bar", filledPart);
+}
+
+/** @param {number | null | undefined} value */
+export function formatNumber(value) {
+  return value == null ? "–" : (value < 10 ? DECIMAL_FORMAT : INTEGER_FORMAT).format(value);
+}
+
+/** @param {number} milliseconds */
+export function formatDuration(milliseconds) {
+  if (milliseconds < 1_000) {
+    return `${formatNumber(milliseconds)} ms`;
+  }
+  return milliseconds < 120_000 ? `${formatNumber(milliseconds / 1_000)} s` : `${formatNumber(milliseconds / 60_000)} min`;
+}
+
+/** @param {number} timeMs */
+export function formatTime(timeMs) {
+  return new Date(timeMs).toLocaleTimeString("en-GB");
+}
+
+/** @param {unknown} error */
+export function formatError(error) {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,186 @@
+/** Tests the console in Chromium against five sites. The tests share one page, and run in order. */
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { rm } from "node:fs/promises";
+import { get } from "node:http";
+import { createInterface } from "node:readline";
+import { after, before, describe, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../kopra", import.meta.url));
+const OUTPUT_DIRECTORY = fileURLToPath(new URL("../../../target/browser", import.meta.url));
+const CLUSTER_DIRECTORY = `${OUTPUT_DIRECTORY}/cluster`;
+const CONFIG_FILE = `${CLUSTER_DIRECTORY}/client.yaml`;
+const HTML_GROUP_ID = `<img src=x onerror="alert(1)"> & <b>a+b</b>?#%`;
+const TIMEOUT_MS = 120_000;
+
+/** @type {import("playwright-core").Browser | undefined} */
+let browser;
+/** @type {import("playwright-core").Page} */
+let page;
+/** @type {import("node:child_process").ChildProcess[]} */
+const processes = [];
+/** @type {string[]} */
+const pageErrors = [];
+let consoleUrl = "";
+
+/** @param {string[]} commandArguments */
+async function runClusterCommand(...commandArguments) {
+  await promisify(execFile)(LAUNCHER, ["cluster", ...commandArguments, "--directory", CLUSTER_DIRECTORY]);
+}
+
+/** @param {string[]} commandArguments */
+function startCommand(...commandArguments) {
+  const child = spawn(LAUNCHER, [...commandArguments, "--config", CONFIG_FILE], { stdio: ["ignore", "pipe", "ignore"] });
+  processes.push(child);
+  return child;
+}
+
+/**
+ * @param {string} selector
+ * @param {string | RegExp} expectedText
+ */
+async function waitForText(selector, expectedText) {
+  await page.locator(selector, { hasText: expectedText }).first().waitFor();
+}
+
+/**
+ * @param {string} selector
+ * @param {number} expectedCount
+ */
+async function waitForCount(selector, expectedCount) {
+  await page.locator(selector).nth(expectedCount - 1).waitFor({ state: "attached" });
+  await page.locator(selector).nth(expectedCount).waitFor({ state: "detached" });
+}
+
+/** @param {string} groupId */
+async function lookUpGroup(groupId) {
+  await page.getByLabel("Group id").fill(groupId);
+  await page.getByRole("button", { name: "Look up" }).click();
+}
+
+/** @param {string} name */
+async function saveScreenshot(name) {
+  await page.screenshot({ path: `${OUTPUT_DIRECTORY}/${name}.png`, fullPage: true });
+}
+
+/** @param {string} host */
+async function fetchStatusCode(host) {
+  const [response] = await once(get(`${consoleUrl}api/state`, { headers: { host } }), "response");
+  response.resume();
+  return response.statusCode;
+}
+
+describe("console", () => {
+  before(async () => {
+    await rm(OUTPUT_DIRECTORY, { recursive: true, force: true });
+    await runClusterCommand("start", "--node-memory", "512");
+    for await (const line of createInterface(startCommand("console").stdout)) {
+      consoleUrl = line.replace("Console: ", "");
+      break;
+    }
+    startCommand("bench", "mail", "--groups", "200", "--rate", "100", "--duration", "900");
+    browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
+    page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+    page.setDefaultTimeout(TIMEOUT_MS);
+    page.on("pageerror", (error) => pageErrors.push(error.message));
+    page.on("dialog", (dialog) => pageErrors.push(`Dialog: ${dialog.message()}`));
+    page.on("console", (message) => pageErrors.push(message.text()));
+    await page.goto(consoleUrl);
+  });
+
+  after(async () => {
+    processes.forEach((child) => child.kill("SIGKILL"));
+    await browser?.close();
+    await runClusterCommand("stop");
+    await rm(CLUSTER_DIRECTORY, { recursive: true });
+  });
+
+  test("shows five sites, their round trips and live traffic", async () => {
+    await waitForText("#health", "Healthy");
+    await waitForText("#summary .value", /^2of 5 sites/);
+    await waitForText("#summary .value", /^[1-9]\d+requests\/s/);
+    await waitForText("#summary .value", /^[1-9]\d+ms p50/);
+    await waitForCount("#site-map .link.leased", 10);
+    await waitForText("#site-map .link text", /^3\d ms$/);
+    await waitForText("#site-map .link text", /^9\d ms$/);
+    await page.locator("#hottest td button").first().waitFor();
+    await page.locator(".plot path[d*=L]").first().waitFor({ state: "attached" });
+    await saveScreenshot("healthy");
+    assert.deepEqual(pageErrors, []);
+  });
+
+  test("shows a group id that contains HTML as text", async () => {
+    assert.deepEqual(await once(startCommand("put", HTML_GROUP_ID, "key", "value", "--timeout", "60"), "exit"), [0, null]);
+    // The benchmark chooses its own group ids, so this one is added to the real response.
+    await page.route("**/api/state", async (route) => {
+      const state = await (await route.fetch()).json();
+      state.hottest_groups = [{ group_id: HTML_GROUP_ID, node: "a1", requests_per_second: 99 }];
+      await route.fulfill({ json: state });
+    });
+    await page.getByRole("button", { name: HTML_GROUP_ID }).click();
+    await waitForText("#group-details td", "leader");
+
+    assert.equal(await page.locator("#group-title").textContent(), `Group ${HTML_GROUP_ID}`);
+    assert.equal(await page.locator("main img, #group b, #hottest b").count(), 0);
+    assert.deepEqual(pageErrors, []);
+    await saveScreenshot("group");
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
+  test("explains a group that is unknown or invalid", async () => {
+    await lookUpGroup("nobody");
+    await waitForText("#group-details", "Nothing has been committed");
+    await lookUpGroup("x".repeat(300));
+    await waitForText("#group-details", "256");
+    await page.getByRole("button", { name: "Close" }).click();
+  });
+
+  test("refuses writes, foreign host names and inline markup", async () => {
+    assert.equal(await fetchStatusCode("localhost:8080"), 200);
+    assert.equal(await fetchStatusCode("localhost.example"), 403);
+    assert.equal((await fetch(`${consoleUrl}api/state`, { method: "POST" })).status, 405);
+    assert.equal((await fetch(`${consoleUrl}ConsoleServer.class`)).status, 404);
+    await assert.rejects(page.evaluate(() => document.body.insertAdjacentHTML("beforeend", "<b></b>")), /TrustedHTML/);
+  });
+
+  test("shows a relayed link, a site that is cut off, and the recovery", async () => {
+    await runClusterCommand("partition", "b", "d");
+    await waitForText("#site-map .link.degraded text", "relayed");
+    await runClusterCommand("partition", "c", "a,b,d,e");
+    await waitForCount("#site-map .link.down", 4);
+    await waitForText("#site-map .site.critical .site-name", "c");
+    await waitForText("#summary .value", /^1of 5 sites/);
+    await waitForText("#health", "Degraded");
+    await saveScreenshot("site-cut");
+    await runClusterCommand("heal");
+    await waitForText("#health", "Healthy");
+    await waitForCount("#site-map .link.leased", 10);
+  });
+
+  test("shows the loss of a majority", async () => {
+    await runClusterCommand("kill", "c", "d", "e");
+    await waitForText("#health", "Unavailable");
+    await waitForCount("#site-map .link.down", 7);
+    await waitForText("#summary .note", "4,096 shards have no majority");
+    await lookUpGroup(HTML_GROUP_ID);
+    await waitForText("#group-details", "no majority");
+    await page.emulateMedia({ colorScheme: "dark" });
+    await saveScreenshot("no-majority");
+  });
+
+  test("fits a narrow window", async () => {
+    await page.setViewportSize({ width: 400, height: 800 });
+    await saveScreenshot("narrow");
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 400);
+  });
+
+  test("says that it is stale once the console has stopped", async () => {
+    processes[0].kill("SIGINT");
+    await waitForText("#connection-error", "cannot be updated");
+    assert.equal(await page.locator("#health").textContent(), "");
+  });
+});

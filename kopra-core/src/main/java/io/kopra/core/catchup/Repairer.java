@@ -15,7 +15,7 @@ import io.kopra.core.runtime.SiteSets;
 
 /**
  * Resolves a replica's mark or tail. It asks the leader, which resends. There is an election only if no live node leads
- * the group, and only if a position is undecided, so a returning site causes none.
+ * the group, and only if a position is undecided or a message undelivered, so a returning site causes none.
  */
 public final class Repairer {
     private final NodeContext context;
@@ -48,7 +48,7 @@ public final class Repairer {
         if (voters == null || elections.isRunning(replica)) {
             return;
         }
-        int site = leaderChoice.chooseLeaderSite(replica, voters, declinedSites);
+        int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
         if (site == context.getSite()) {
             leadGroup(replica, voters);
         } else if (site != LeaderChoice.NO_SITE && (declinedSites != 0 || learner.tryStartFetch(replica))) {
@@ -61,12 +61,9 @@ public final class Repairer {
         }
     }
 
-    /** Becomes the group's leader if it has none and this node is next in line. */
+    /** Finds a leader for a group with undelivered messages. Waiting is not enough: each voter may expect another. */
     void ensureLeader(Replica replica) {
-        VoterSet voters = context.findVoters(replica);
-        if (voters != null && leaderChoice.chooseLeaderSite(replica, voters, 0) == context.getSite()) {
-            leadGroup(replica, voters);
-        }
+        startRepair(replica, true, 0, Mark.getDefaultInstance());
     }
 
     private void leadGroup(Replica replica, VoterSet voters) {
@@ -88,6 +85,11 @@ public final class Repairer {
                 && Ballots.isSame(logEnd.getBallot(), replica.getAcceptedBallot())
                 && logEnd.getPosition() >= replica.getCommitPosition();
         Lane lane = fetch.getIsBackground() ? Lane.BULK : Lane.LIVE;
+        if (followsOwnLog
+                && fetch.getCommitPosition() >= replica.getLastPosition()
+                && fetch.getUnresolved().getPosition() <= fetch.getCommitPosition()) {
+            return; // The sender lacks nothing, and only checks that the group has a leader.
+        }
         if (followsOwnLog) {
             replicator.resendEntries(
                     replica, site, Math.min(logEnd.getPosition(), replica.getLastPosition()) + 1, lane);
@@ -110,7 +112,7 @@ public final class Repairer {
             if (isUndecided || replica.hasTail() || replicator.isReplicating(replica)) {
                 replicator.resendEntries(replica, site, replica.getCommitPosition() + 1, lane);
             }
-        } else if (isUndecided) {
+        } else if (isUndecided || replica.getState().getOutboxMessageCount() > 0) {
             // The leader answers this node, which need not pass anything on, so the sender must learn whom to ask.
             if (Ballots.isHigher(replica.getPromisedBallot(), fetch.getPromisedBallot())) {
                 context.sendMessage(

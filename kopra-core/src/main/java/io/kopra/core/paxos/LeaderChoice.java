@@ -57,6 +57,19 @@ public final class LeaderChoice {
         return voters.findNearestSite(isAssigned ? placement.getHomeSite() : ownSite, candidates);
     }
 
+    /**
+     * Returns the site to ask for a repair. Unless this node should lead, that is the owner of the highest known ballot,
+     * even if the owner should not lead, because it may, and a leader answers only the voter that asks it directly.
+     */
+    public int chooseRepairSite(Replica replica, VoterSet voters, int declinedSites) {
+        Ballot promised = replica.getPromisedBallot();
+        int otherSites = SiteSets.remove(voters.getLiveSites(), context.getSite()) & ~declinedSites;
+        int site = chooseLeaderSite(replica, voters, declinedSites);
+        return site != context.getSite() && promised.getRound() > 0 && SiteSets.contains(otherSites, promised.getSite())
+                ? promised.getSite()
+                : site;
+    }
+
     private static int preferSites(int candidates, int preferredSites) {
         return (candidates & preferredSites) == 0 ? candidates : candidates & preferredSites;
     }

@@ -24,6 +24,7 @@ import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import io.kopra.verify.simulation.cluster.Violation;
 import io.kopra.verify.simulation.workload.Action;
 import io.kopra.verify.simulation.workload.Ledger;
+import io.kopra.verify.simulation.workload.SimulatedClient;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -97,6 +98,9 @@ final class LivenessChecker {
                     activity);
         }
         groupIds.forEach(this::checkReplicas);
+        // A watch sends no messages while it waits for its timeout.
+        scheduler.runUntil(
+                () -> !testbed.checker().hasPendingCalls(), (SimulatedClient.COPY_TIMEOUT_LEASES + 1) * leaseNanos);
         testbed.checker().checkNothingPending();
     }
 

@@ -154,6 +154,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         return getChecks(groupId).history.findPosition(id);
     }
 
+    public boolean hasPendingCalls() {
+        return !pendingCalls.isEmpty();
+    }
+
     /** Checks a cluster that has been healthy and idle for longer than any request's timeout. */
     public void checkNothingPending() {
         queueChecker.checkDrained();

@@ -30,7 +30,8 @@ public final class SimulatedClient {
         void onOutcome(String groupId, CommitOutcome outcome);
     }
 
-    private static final int COPY_TIMEOUT_LEASES = 3;
+    /** The longest timeout of one copy of a request. */
+    public static final int COPY_TIMEOUT_LEASES = 3;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;

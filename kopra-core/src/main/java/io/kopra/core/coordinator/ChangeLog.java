@@ -46,7 +46,7 @@ public final class ChangeLog {
             String groupId,
             int shard,
             Mark accept,
-            int readerSites,
+            Audience audience,
             @Nullable Activity activity) {
         int getHeldSites() {
             return activity != null
@@ -85,7 +85,7 @@ public final class ChangeLog {
         for (RecoveredState.LoggedAccept accept : recovered.unsettledAccepts()) {
             int shard = context.topology().computeShard(accept.groupId());
             recentAccepts.add(new RecentAccept(
-                    accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), SiteSets.ALL, null));
+                    accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), Audience.EVERY_PEER, null));
         }
         settledSequence = recentAccepts.isEmpty()
                 ? recovered.lastSequence()
@@ -94,14 +94,14 @@ public final class ChangeLog {
     }
 
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
-    public void addAccept(Replica replica, Mark accept, int readerSites) {
+    public void addAccept(Replica replica, Mark accept, Audience audience) {
         recentAccepts.add(new RecentAccept(
                 context.batches().getSyncedSequence(),
                 context.getNowNanos(),
                 replica.getGroupId(),
                 replica.getShard(),
                 accept,
-                readerSites,
+                audience,
                 replica.getActivity()));
     }
 
@@ -118,7 +118,7 @@ public final class ChangeLog {
                         replica.getGroupId(),
                         replica.getShard(),
                         logEnd,
-                        0,
+                        new Audience(0, 0),
                         report)));
     }
 
@@ -185,7 +185,8 @@ public final class ChangeLog {
 
     private int findMissingSites(RecentAccept accept) {
         int allSites = SiteSets.of(context.topology().getSiteCount()) - 1;
-        return SiteSets.remove(allSites & ~accept.getHeldSites(), context.getSite());
+        return SiteSets.remove(
+                allSites & ~accept.audience().skippedSites() & ~accept.getHeldSites(), context.getSite());
     }
 
     private void storeLists(Map<Integer, Map<String, ListedChange>> changesByMember, long sequence) {
@@ -218,7 +219,9 @@ public final class ChangeLog {
             Ballot ballot = accept.accept().getBallot();
             boolean isProposer =
                     ballot.getMemberId() == peer.getMemberId() && ballot.getIncarnation() == peerIncarnation;
-            if (SiteSets.contains(accept.readerSites(), peer.getSite()) && !isProposer && isMissedBy(peer, accept)) {
+            if (SiteSets.contains(accept.audience().readerSites(), peer.getSite())
+                    && !isProposer
+                    && isMissedBy(peer, accept)) {
                 changes.putIfAbsent(accept.groupId(), accept.toListedChange());
             }
         }
@@ -229,7 +232,7 @@ public final class ChangeLog {
         VoterSet voters = context.topology().findVoters(accept.shard());
         return voters != null
                 && voters.getMemberId(peer.getSite()) == peer.getMemberId()
-                && !SiteSets.contains(accept.getHeldSites(), peer.getSite());
+                && SiteSets.contains(findMissingSites(accept), peer.getSite());
     }
 
     /** Returns whether the store may hold changes for the peer after {@code cursor}. */

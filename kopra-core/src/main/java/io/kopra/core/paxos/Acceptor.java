@@ -2,6 +2,7 @@ package io.kopra.core.paxos;
 
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.Audience;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.environment.Lane;
@@ -16,9 +17,11 @@ import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.proto.Settled;
+import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.SiteSets;
 import java.util.List;
 
@@ -63,6 +66,7 @@ public final class Acceptor {
         if (rejectIfSuperseded(replica, ballot) || context.batches().isBacklogged()) {
             return;
         }
+        skipStableEntries(replica, accept);
         // Within a ballot the log only grows. A new ballot replaces everything that is not committed.
         boolean isSameBallot = Ballots.isSame(ballot, replica.getAcceptedBallot());
         long nextPosition = (isSameBallot ? replica.getLastPosition() : replica.getCommitPosition()) + 1;
@@ -76,9 +80,30 @@ public final class Acceptor {
         }
         int knownCount = (int) Math.min(nextPosition - accept.getFirstPosition(), accept.getEntriesCount());
         List<Entry> newEntries = accept.getEntriesList().subList(knownCount, accept.getEntriesCount());
-        acceptEntries(replica, ballot, nextPosition, newEntries, accept.getReaderSites());
+        acceptEntries(
+                replica,
+                ballot,
+                nextPosition,
+                newEntries,
+                new Audience(accept.getReaderSites(), accept.getSkippedSites()));
         if (retention.logProgress(replica, accept.getCommitPosition(), accept.getStablePosition())) {
             retention.reportApplied(replica, ballot.getSite());
+        }
+    }
+
+    /** Lets a witness that was left out of earlier entries accept this one without fetching first. */
+    private void skipStableEntries(Replica replica, Accept accept) {
+        long position = accept.getFirstPosition() - 1;
+        if (accept.hasStableState() && !replica.hasRows() && position > replica.getLastPosition()) {
+            context.countEvent(EventCounts.Event.SKIPS);
+            context.replicas()
+                    .logRecord(
+                            replica,
+                            GroupRecord.newBuilder()
+                                    .setPromisedBallot(accept.getBallot())
+                                    .setSkip(Skip.newBuilder()
+                                            .setPosition(position)
+                                            .setState(accept.getStableState())));
         }
     }
 
@@ -86,7 +111,7 @@ public final class Acceptor {
      * Replaces the log from {@code firstPosition} on, and acknowledges it to the ballot's leader, which may be this node.
      * A repeated accept is logged and listed again, so that each acknowledgement follows a listing to the current peers.
      */
-    void acceptEntries(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, int readerSites) {
+    void acceptEntries(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, Audience audience) {
         AcceptedEntries.Builder accepted = AcceptedEntries.newBuilder()
                 .setBallot(ballot)
                 .setFirstPosition(firstPosition)
@@ -94,8 +119,8 @@ public final class Acceptor {
         context.replicas().logRecord(replica, GroupRecord.newBuilder().setAccepted(accepted));
         Mark logEnd = replica.getLogEnd();
         context.batches().runAfterSync(() -> {
-            changeLog.addAccept(replica, logEnd, readerSites);
-            sendAccepted(replica, logEnd, false, readerSites);
+            changeLog.addAccept(replica, logEnd, audience);
+            sendAccepted(replica, logEnd, false, audience.readerSites());
         });
     }
 

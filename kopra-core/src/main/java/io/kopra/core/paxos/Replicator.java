@@ -3,6 +3,7 @@ package io.kopra.core.paxos;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.Audience;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Accept;
 import io.kopra.core.proto.Accepted;
@@ -38,6 +39,10 @@ public final class Replicator {
         long timedPosition;
 
         long timedNanos;
+        /** The witnesses that get no messages. Once empty, it stays so. */
+        int skippedSites;
+
+        boolean isHedgeScheduled;
         /** Stays BULK after a large message, so that later ones do not overtake it. */
         Lane lane = Lane.LIVE;
 
@@ -55,6 +60,7 @@ public final class Replicator {
     private final Acceptor acceptor;
     private final Retention retention;
     private final WriteWindow window;
+    private final WitnessSkipping skipping;
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
     public Replicator(NodeContext context, Acceptor acceptor, Retention retention) {
@@ -62,6 +68,7 @@ public final class Replicator {
         this.acceptor = acceptor;
         this.retention = retention;
         window = new WriteWindow(context.getIntervals());
+        skipping = new WitnessSkipping(context);
     }
 
     public WriteWindow getWriteWindow() {
@@ -72,7 +79,8 @@ public final class Replicator {
     void startLeading(Replica replica, VoterSet voters, List<Entry> adoptedTail, boolean expectsWrite) {
         long firstPosition = replica.getCommitPosition() + 1;
         int readerSites = computeReaderSites(replica.getState(), adoptedTail);
-        acceptor.acceptEntries(replica, replica.getPromisedBallot(), firstPosition, adoptedTail, readerSites);
+        acceptor.acceptEntries(
+                replica, replica.getPromisedBallot(), firstPosition, adoptedTail, new Audience(readerSites, 0));
         Replication replication = startReplication(replica, voters, VoteTally.NO_POSITION);
         // With no tail to commit, the first write announces the ballot. If there is none, the retry does.
         if (!adoptedTail.isEmpty() || !expectsWrite) {
@@ -82,23 +90,73 @@ public final class Replicator {
 
     /** Appends {@code entries} to the log of a group that this node leads. */
     public void proposeEntries(Replica replica, List<Entry> entries) {
+        boolean isIdle = !replica.hasTail() && findReplication(replica) == null;
         Replication replication = resumeReplication(replica);
         long firstPosition = replica.getLastPosition() + 1;
+        if (isIdle || replication.skippedSites != 0) {
+            int skippedSites = skipping.chooseSkippedSites(replica, context.getVoters(replica), entries);
+            if (skippedSites == 0) {
+                includeWitnesses(replica, replication);
+            }
+            replication.skippedSites = skippedSites;
+        }
         if (!replica.hasTail()) {
             replication.progressNanos = context.getNowNanos();
             replication.timedNanos = replication.progressNanos;
             replication.timedPosition = firstPosition;
         }
         int readerSites = computeReaderSites(replica) | computeReaderSites(replica.getState(), entries);
-        acceptor.acceptEntries(replica, replication.ballot, firstPosition, entries, readerSites);
+        acceptor.acceptEntries(
+                replica,
+                replication.ballot,
+                firstPosition,
+                entries,
+                new Audience(readerSites, replication.skippedSites));
         replication.tailBytes += countBytes(entries);
-        sendAccept(replica, replication, getFollowerSites(), firstPosition);
+        sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites, firstPosition);
+        scheduleHedge(replica, replication);
+    }
+
+    /** Arranges to include the witnesses if the full sites are slow to accept the present tail. */
+    private void scheduleHedge(Replica replica, Replication replication) {
+        if (replication.skippedSites == 0 || replication.isHedgeScheduled || !replica.hasTail()) {
+            return;
+        }
+        replication.isHedgeScheduled = true;
+        long position = replica.getLastPosition();
+        int fullSites = ~replication.skippedSites;
+        context.runtime()
+                .timers()
+                .scheduleAfter(skipping.computeHedgeDelayNanos(context.getVoters(replica), fullSites), () -> {
+                    replication.isHedgeScheduled = false;
+                    if (!replica.hasTail() || !replication.equals(findReplication(replica))) {
+                        return;
+                    }
+                    if (replication.votes.getMajorityPosition() < position && replication.skippedSites != 0) {
+                        context.countEvent(EventCounts.Event.HEDGES);
+                        skipping.markLate(fullSites & ~replication.votes.getAcceptedSites(position));
+                        includeWitnesses(replica, replication);
+                    }
+                    scheduleHedge(replica, replication);
+                });
+    }
+
+    /** Sends the tail to the witnesses that were left out of it. */
+    private void includeWitnesses(Replica replica, Replication replication) {
+        int witnesses = replication.skippedSites;
+        replication.skippedSites = 0;
+        if (witnesses != 0 && replica.hasTail()) {
+            sendAccept(replica, replication, witnesses, replica.getCommitPosition() + 1);
+        }
     }
 
     /** Sends {@code site} the log from {@code firstPosition}, after whatever was last sent on {@code lane}. */
     public void resendEntries(Replica replica, int site, long firstPosition, Lane lane) {
         Replication replication = resumeReplication(replica);
-        GroupMessage accept = createAccept(replica, firstPosition);
+        if (SiteSets.contains(replication.skippedSites, site)) {
+            replication.skippedSites = 0;
+        }
+        GroupMessage accept = createAccept(replica, firstPosition, 0);
         context.sendMessage(replica, site, lane == Lane.BULK || replication.lane == Lane.BULK, accept);
     }
 
@@ -161,14 +219,14 @@ public final class Replicator {
     }
 
     private void sendAccept(Replica replica, Replication replication, int sites, long firstPosition) {
-        GroupMessage accept = createAccept(replica, firstPosition);
+        GroupMessage accept = createAccept(replica, firstPosition, replication.skippedSites);
         if (Messenger.selectLane(accept.getSerializedSize()) == Lane.BULK) {
             replication.lane = Lane.BULK;
         }
         context.messenger().sendToSites(context.getVoters(replica), sites, replication.lane, accept);
     }
 
-    private GroupMessage createAccept(Replica replica, long firstPosition) {
+    private GroupMessage createAccept(Replica replica, long firstPosition, int skippedSites) {
         VoterSet voters = context.getVoters(replica);
         Accept.Builder accept = Accept.newBuilder()
                 .setBallot(replica.getPromisedBallot())
@@ -176,7 +234,13 @@ public final class Replicator {
                 .setCommitPosition(replica.getCommitPosition())
                 .setStablePosition(replica.getStablePosition())
                 .setReaderSites(computeReaderSites(replica))
-                .setUsesDiskReserve(!voters.hasWritableMajority(context.isDiskFull()));
+                .setUsesDiskReserve(!voters.hasWritableMajority(context.isDiskFull()))
+                .setSkippedSites(skippedSites);
+        if (skippedSites == 0
+                && firstPosition == replica.getStablePosition() + 1
+                && firstPosition == replica.getCommitPosition() + 1) {
+            accept.setStableState(replica.getState());
+        }
         for (long position = firstPosition; position <= replica.getLastPosition(); position++) {
             accept.addEntries(replica.getEntry(position));
         }
@@ -225,7 +289,7 @@ public final class Replicator {
         }
         commitEntries(replica, replication);
         VoterSet voters = context.getVoters(replica);
-        int liveSites = voters.getLiveSites();
+        int liveSites = voters.getLiveSites() & ~replication.skippedSites;
         long[] appliedPositions = retention.getAppliedPositions(replica, voters);
         long position = replica.getCommitPosition();
         for (int site = 0; site < appliedPositions.length; site++) {
@@ -295,7 +359,7 @@ public final class Replicator {
         }
         context.sendLazily(
                 replica,
-                SiteSets.ALL,
+                ~replication.skippedSites,
                 context.createMessage(replica).setSettled(settled).build());
         if (position == replica.getLastPosition()) {
             replications.removeState(replica);
@@ -323,11 +387,13 @@ public final class Replicator {
     /** Sends an Accept with no entries. A voter acknowledges it again, or finds its gap and fetches what it lacks. */
     private void requestMissingVotes(Replica replica, Replication replication) {
         replication.progressNanos = context.getNowNanos();
+        replication.skippedSites = 0;
         long nextPosition = replica.getLastPosition() + 1;
         int missingSites = ~replication.votes.getAcceptedSites(replica.getLastPosition());
         if (SiteSets.contains(missingSites, context.getSite())
                 && !context.batches().isStalled()) {
-            acceptor.acceptEntries(replica, replication.ballot, nextPosition, List.of(), computeReaderSites(replica));
+            acceptor.acceptEntries(
+                    replica, replication.ballot, nextPosition, List.of(), new Audience(computeReaderSites(replica), 0));
         }
         int liveFollowers = context.getVoters(replica).getLiveSites() & getFollowerSites();
         sendAccept(replica, replication, missingSites & liveFollowers, nextPosition);

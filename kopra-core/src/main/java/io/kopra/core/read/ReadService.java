@@ -14,7 +14,6 @@ import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Ballots;
-import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
@@ -59,11 +58,7 @@ public final class ReadService {
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
             readRows(replica, call);
         } else if (consistency == Consistency.SNAPSHOT) {
-            int sites = voters.getLiveSites()
-                    & Placements.getRowSites(replica.getState().getPlacement())
-                    & ~call.getOrigin().declinedSites();
-            forwardRead(
-                    call, voters, voters.findNearestSite(context.getSite(), SiteSets.remove(sites, context.getSite())));
+            forwarder.forwardToFullSite(call, voters, replica.getState().getPlacement());
         } else {
             serveCurrentRead(replica, voters, call);
         }

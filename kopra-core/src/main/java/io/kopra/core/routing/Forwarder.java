@@ -9,6 +9,8 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.proto.ForwardedCall;
 import io.kopra.core.proto.ForwardedResponse;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.replica.Placements;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ import java.util.Map;
 public final class Forwarder {
     /** The slowest transfer that a forward's timeout allows for: 1 MB/s. */
     private static final long NANOS_PER_BYTE = 1000;
+
+    private static final int WATCH_TIMEOUT_LEASES = 5;
 
     private record Forward(PendingCall call, int memberId, long deadlineNanos) {}
 
@@ -42,6 +46,19 @@ public final class Forwarder {
     /** Passes {@code call} to the voter of {@code site}, which will not pass it back here. */
     public void forwardToSite(PendingCall call, VoterSet voters, int site) {
         forwardCall(call, voters.getMemberId(site), call.getOrigin().declinedSites() | SiteSets.of(context.getSite()));
+    }
+
+    /** Passes {@code call} to the nearest other site that holds rows in {@code placement}. */
+    public void forwardToFullSite(PendingCall call, VoterSet voters, Placement placement) {
+        int sites = voters.getLiveSites()
+                & Placements.getRowSites(placement)
+                & ~call.getOrigin().declinedSites();
+        int site = voters.findNearestSite(context.getSite(), SiteSets.remove(sites, context.getSite()));
+        if (site < 0) {
+            call.fail(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
+        } else {
+            forwardToSite(call, voters, site);
+        }
     }
 
     /** Passes a call for a shard in which this node does not vote to a node that does, in this site if possible. */
@@ -70,12 +87,12 @@ public final class Forwarder {
     private void forwardCall(PendingCall call, int memberId, int declinedSites) {
         long nowNanos = context.getNowNanos();
         int callBytes = call.getCall().getSerializedSize();
-        long timeoutNanos = call.getOrigin().deadlineNanos() - nowNanos;
-        if (!call.getRequest().hasWatch()) {
-            // Long enough for a commit that waits out a lease, and short enough to retry after a lost frame.
-            timeoutNanos =
-                    Math.min(timeoutNanos, context.getIntervals().leaseNanos() * 3 / 2 + callBytes * NANOS_PER_BYTE);
-        }
+        // Long enough for a commit that waits out a lease, and short enough to retry after a lost frame.
+        long leaseNanos = context.getIntervals().leaseNanos();
+        long maxNanos = call.getRequest().hasWatch()
+                ? WATCH_TIMEOUT_LEASES * leaseNanos
+                : leaseNanos * 3 / 2 + callBytes * NANOS_PER_BYTE;
+        long timeoutNanos = Math.min(call.getOrigin().deadlineNanos() - nowNanos, maxNanos);
         call.setMayTakeEffect(call.isWrite());
         forwards.put(
                 ++lastForwardId,

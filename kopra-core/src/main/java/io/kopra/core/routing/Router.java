@@ -5,7 +5,9 @@ import io.kopra.core.NodeContext;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.proto.Placement;
 import io.kopra.core.read.ReadService;
+import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.WritePipeline;
@@ -61,9 +63,21 @@ public final class Router {
         } else if (call.getRequest().hasRead()) {
             reads.serveRead(replica, voters, call);
         } else if (call.getRequest().hasWatch()) {
-            watches.serveWatch(replica, voters, call);
+            routeWatch(replica, voters, call);
         } else {
             routeWrite(replica, voters, call);
+        }
+    }
+
+    /** A witness does not get every entry, so it passes a watch to the nearest full site. */
+    private void routeWatch(Replica replica, VoterSet voters, PendingCall call) {
+        Placement placement = replica.getState().getPlacement();
+        if (!Placements.isAssigned(placement) || Placements.isRowSite(placement, context.getSite())) {
+            watches.serveWatch(replica, voters, call);
+        } else if (voters.hasLiveMajority()) {
+            forwarder.forwardToFullSite(call, voters, placement);
+        } else {
+            CallTable.failWithoutMajority(call, voters);
         }
     }
 

@@ -15,6 +15,7 @@ public final class EventCounts {
         ELECTIONS,
         ADOPTED_ENTRIES,
         LEASE_WAITS,
+        HEDGES,
         TURNS,
         LOCAL_READS,
         FOLLOWER_LOCAL_READS,

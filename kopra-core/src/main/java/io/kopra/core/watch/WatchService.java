@@ -14,7 +14,7 @@ import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.PendingCall;
 import java.util.function.Consumer;
 
-/** Serves watch requests from this node's replicas, whether they are full or witnesses. */
+/** Serves watch requests from this node's full replicas. */
 public final class WatchService {
     /** The limit is otherwise half of the cache's capacity in groups, which follows the heap size. */
     private static final int MIN_WATCH_LIMIT = 1_000;

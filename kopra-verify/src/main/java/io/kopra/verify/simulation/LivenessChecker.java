@@ -175,11 +175,14 @@ final class LivenessChecker {
             Machine machine = cluster.findVoter(groupId, site);
             ReplicaStatus replica = describeReplica(machine, groupId);
             boolean isFull = ((placement.getFullSites() | placement.getPromotedSites()) >> site & 1) != 0;
-            if (replica.getLastPosition() != position
-                    || replica.getCommitPosition() != position
-                    || replica.getStablePosition() != position
+            // A witness is left out of entries that keep the placement. It must have every other one, and retain none.
+            long lowestPosition = isFull ? position : testbed.checker().getLastPlacementChangePosition(groupId);
+            if (replica.getLastPosition() < lowestPosition
+                    || replica.getLastPosition() > position
+                    || replica.getCommitPosition() != replica.getLastPosition()
+                    || replica.getStablePosition() != replica.getLastPosition()
                     || replica.getMarkedPosition() != 0
-                    || replica.getOutboxMessageCount() != 0
+                    || (isFull && replica.getOutboxMessageCount() != 0)
                     || (position > 0 && replica.getHasRows() != isFull)) {
                 throw new Violation(
                         "convergence",

@@ -2,6 +2,7 @@ package io.kopra.verify.simulation;
 
 import static io.kopra.verify.simulation.ScriptedCluster.A;
 import static io.kopra.verify.simulation.ScriptedCluster.B;
+import static io.kopra.verify.simulation.ScriptedCluster.C;
 import static io.kopra.verify.simulation.ScriptedCluster.E;
 import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
@@ -19,7 +20,7 @@ class WatchScenarioTest {
 
     @Test
     void waitingWatchSeesTheFirstCommitOfANewLeader() {
-        PendingResponse watch = startWatch();
+        PendingResponse watch = startWatch(E);
         script.getMachine(A).cutPower();
         long position = script.commitWrite(B);
         assertThat(watch.awaitResponse().getChangesList())
@@ -29,7 +30,7 @@ class WatchScenarioTest {
 
     @Test
     void waitingWatchReportsThatItsNodeIsCutOff() {
-        PendingResponse watch = startWatch();
+        PendingResponse watch = startWatch(E);
         script.isolateSites(E);
         script.runFor(LEASE_NANOS);
         assertThat(watch.isAnswered()).isTrue();
@@ -38,18 +39,28 @@ class WatchScenarioTest {
 
     @Test
     void watchAtReplicaThatCannotCatchUpFailsInsteadOfReportingNoChange() {
-        script.dropMessages(sent -> sent.receiverSite() == E);
+        script.dropMessages(sent -> sent.receiverSite() == C);
         script.commitWrite(A);
         script.runFor(2 * LEASE_NANOS);
-        PendingResponse watch = startWatch();
+        PendingResponse watch = startWatch(C);
         script.runFor(LEASE_NANOS);
         assertThat(watch.isAnswered()).isTrue();
         assertThat(watch.awaitResponse().getError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
-    private PendingResponse startWatch() {
+    @Test
+    void watchAtWitnessThatGetsNoEntriesSeesTheChange() {
+        script.dropMessages(sent -> sent.receiverSite() == E);
+        PendingResponse watch = startWatch(E);
+        long position = script.commitWrite(A);
+        assertThat(watch.awaitResponse().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(position);
+    }
+
+    private PendingResponse startWatch(int site) {
         PendingResponse watch = script.submit(
-                E,
+                site,
                 script.createRequest(GROUP_ID)
                         .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
                         .build());

@@ -9,6 +9,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Route;
 import io.kopra.core.proto.WalBatch;
@@ -147,6 +148,21 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 .getVersion(getChosenPosition(groupId))
                 .state()
                 .getPlacement();
+    }
+
+    /** Returns the last chosen position whose entry changed the placement or deleted or recreated the group, or 0. */
+    public long getLastPlacementChangePosition(String groupId) {
+        GroupHistory history = getChecks(groupId).history;
+        long position = getChosenPosition(groupId);
+        for (; position > 0; position--) {
+            GroupState state = history.getVersion(position).state();
+            GroupState previous = history.getVersion(position - 1).state();
+            if (!state.getPlacement().equals(previous.getPlacement())
+                    || state.getIsDeleted() != previous.getIsDeleted()) {
+                break;
+            }
+        }
+        return position;
     }
 
     /** Returns the position of the commit or message {@code id}, or 0 if it has taken no effect. */

@@ -1,0 +1,14 @@
+package io.kopra.core.coordinator;
+
+import io.kopra.core.runtime.SiteSets;
+
+/**
+ * Which peers must hear of an accept through the change lists. The others hear of it if they still lack it when it
+ * settles.
+ *
+ * @param readerSites must hear of it before their next grant
+ * @param skippedSites are witnesses that the leader left out, and need never hear of it
+ */
+public record Audience(int readerSites, int skippedSites) {
+    public static final Audience EVERY_PEER = new Audience(SiteSets.ALL, 0);
+}

@@ -56,6 +56,8 @@ final class RocksOptions implements AutoCloseable {
                 .setWriteBufferManager(registerResource(new WriteBufferManager(2 * memtableBytes, cache)))
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(4)
+                // A whole file written back at once would queue ahead of the WAL's next sync.
+                .setBytesPerSync(1 << 20)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
                 .setMaxManifestFileSize(2 << 20)

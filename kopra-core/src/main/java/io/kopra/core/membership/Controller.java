@@ -31,6 +31,9 @@ final class Controller {
     private boolean isSettled;
     private long inspectedVersion;
 
+    /** Each map goes to every node, so changes wait for this time, and share one. */
+    private long nextUpdateNanos;
+
     Controller(NodeContext context, MapStore store, Membership.Sender sender) {
         this.context = context;
         this.store = store;
@@ -48,11 +51,15 @@ final class Controller {
             isSettled = ShardMaps.isSettled(shardMap);
         }
         needsPlan |= monitor.tryProbeMembers(isSettled);
-        if (!isUpdating && (needsRead || (needsPlan && !planMap(shardMap).equals(shardMap)))) {
+        if (isUpdating || context.getNowNanos() < nextUpdateNanos) {
+            return;
+        }
+        if (needsRead || (needsPlan && !planMap(shardMap).equals(shardMap))) {
             needsRead = false;
+            nextUpdateNanos = context.getNowNanos() + context.getIntervals().getSettleNanos();
             updateMap(this::planMap, false, _ -> {});
         }
-        needsPlan &= isUpdating;
+        needsPlan = false;
     }
 
     private boolean isController() {

@@ -97,10 +97,7 @@ class MembershipScenarioTest {
                 script.dropMessages(sent -> sent.message().getGroupId().equals(GROUP_ID));
         heal.run();
         Runnable reconnectReader = script.isolateSites(B);
-        script.getMachine(D).getData().wipeDisks().run();
-        script.runUntil(() -> script.cluster.getMembership().getLatestMap().getVersion() > 1
-                && ShardMaps.isSettled(script.cluster.getMembership().getLatestMap()));
-        script.runFor(LEASE_NANOS);
+        wipeAndRebuild(D);
 
         Runnable reconnectHolders = script.isolateSites(A, C);
         reconnectReader.run();
@@ -110,6 +107,57 @@ class MembershipScenarioTest {
         assertThat(script.readCount(GROUP_ID, B)).isEqualTo(1);
         reconnectHolders.run();
         script.auditCluster();
+    }
+
+    @Test
+    void newMemberCopiesATailThatOnlyItsLeaderKnowsToBeCommitted() {
+        Runnable deliverMessages =
+                script.dropMessages(sent -> sent.message().getGroupId().equals(GROUP_ID)
+                        && (sent.receiverSite() >= D
+                                || !(sent.message().hasAccepted()
+                                        || sent.message().getAccept().getEntriesCount() > 0)));
+        script.commitWrite(A);
+        script.getMachine(A).cutPower();
+        wipeAndRebuild(C);
+        script.getMachine(B).cutPower();
+        deliverMessages.run();
+        assertThat(script.readCount(GROUP_ID, C)).isEqualTo(1);
+    }
+
+    @Test
+    void newMemberCopiesAPromiseForAGroupWithNoEntry() {
+        String groupId = "promised";
+        script.dropMessages(sent ->
+                sent.message().getGroupId().equals(groupId) && !sent.message().hasPrepare());
+        script.submit(B, script.createWrite(groupId));
+        script.runFor(ROUND_TRIP_NANOS);
+        script.getMachine(B).cutPower();
+        wipeAndRebuild(C);
+        assertThat(script.describeReplica(groupId, C).getLeaderSite()).isEqualTo("b");
+    }
+
+    @Test
+    void newMemberWaitsOneLeaseDurationAfterItsCopy() {
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runUntil(() -> script.getCounter(C, "copied_groups") > 0);
+        script.runFor(LEASE_NANOS - ROUND_TRIP_NANOS);
+        assertThat(script.getCounter(C, "copied_shards")).isZero();
+    }
+
+    @Test
+    void commitWaitsForTheLeaseOfAReplacedReaderThatHasNotHeardOfIt() {
+        script.makeReader(GROUP_ID, B);
+        replaceNode(B);
+        // The old reader hears nothing from the first map that takes its shard on.
+        int shard = Shards.computeShard(GROUP_ID, 4);
+        Machine oldReader = script.getMachine(B);
+        script.addRule(LinkRule.cutLinks((_, receiver) -> receiver.equals(oldReader) && isJoining(shard)));
+        script.runUntil(() -> isJoining(shard));
+        script.runFor(2 * ROUND_TRIP_NANOS);
+        script.commitWrite(A);
+        // The safety checks fail on a stale answer.
+        assertThat(script.submit(B, script.createRead(GROUP_ID)).awaitResponse().hasError())
+                .isTrue();
     }
 
     @Test
@@ -179,6 +227,18 @@ class MembershipScenarioTest {
                 .isEqualTo(List.of(ClusterSettings.Topology.formatSiteName(site)));
         assertThat(script.getCounter(site, "installed_snapshots")).isEqualTo(1);
         script.auditCluster();
+    }
+
+    private boolean isJoining(int shard) {
+        return script.cluster.getMembership().getLatestMap().getShards(shard).getJoinsCount() > 0;
+    }
+
+    /** Unlike {@code awaitSettledMembers}, this does not need every node to be reachable. */
+    private void wipeAndRebuild(int site) {
+        script.getMachine(site).getData().wipeDisks().run();
+        script.runUntil(() -> isJoining(0));
+        script.runUntil(() -> ShardMaps.isSettled(script.cluster.getMembership().getLatestMap()));
+        script.runFor(LEASE_NANOS);
     }
 
     private void replaceNode(int site) {

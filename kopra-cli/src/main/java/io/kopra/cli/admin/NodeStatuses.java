@@ -16,6 +16,10 @@ public record NodeStatuses(ShardMap shardMap, List<NodeResult<NodeStatus>> resul
             throws InterruptedException {
         List<NodeResult<NodeStatus>> results = admin.getStatuses(shardMap, nodeTimeout);
         for (NodeResult<NodeStatus> result : results) {
+            String failure = result.failure();
+            if (failure != null && failure.startsWith(ErrorCode.PERMISSION_DENIED.name())) {
+                throw new CommandException(ErrorCode.PERMISSION_DENIED.name(), "This command needs an admin certificate. " + failure);
+            }
             if (result.value() != null && result.value().getShardMapVersion() > shardMap.getVersion()) {
                 try {
                     ShardMap newerMap = admin.fetchShardMap(result.member().getAddress(), nodeTimeout)

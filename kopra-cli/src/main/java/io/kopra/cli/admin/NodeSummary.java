@@ -38,8 +38,12 @@ public record NodeSummary(
         long oldestMessageAgeMs,
         double cpuSeconds,
         List<String> problems,
+        List<DivergedGroup> divergences,
         List<Peer> peers,
         Map<String, Long> counters) {
+
+    /** A group in which the scrubber found different rows. No site was repaired if no checksum had a majority. */
+    public record DivergedGroup(String groupId, long position, List<String> repairedSites) {}
 
     public record Peer(String name, double roundTripMs, boolean isSuspected, boolean isRelayed, boolean hasGrant) {}
 
@@ -54,7 +58,7 @@ public record NodeSummary(
         if (!isLive) {
             problems.add(String.valueOf(result.failure()));
         } else if (!isRunning) {
-            problems.add("does not vote yet. " + status.getWaitingReason());
+            problems.add("does not vote yet: " + status.getWaitingReason());
         } else if (!isMember) {
             problems.add("runs as member %d of cluster %s".formatted(status.getMemberId(), status.getClusterId()));
         } else {
@@ -79,6 +83,10 @@ public record NodeSummary(
                 status.getOldestMessageAgeMillis(),
                 status.getCpuTimeNanos() / 1e9,
                 problems,
+                status.getDivergencesList().stream()
+                        .map(group -> new DivergedGroup(
+                                group.getGroupId(), group.getPosition(), group.getRepairedSitesList()))
+                        .toList(),
                 status.getPeersList().stream()
                         .map(peer -> new Peer(
                                 peer.getNodeName(),

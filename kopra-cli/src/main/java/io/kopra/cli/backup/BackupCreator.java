@@ -2,6 +2,7 @@ package io.kopra.cli.backup;
 
 import io.kopra.api.RequestValidator;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.GroupLister;
 import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.AdminClient;
@@ -81,7 +82,7 @@ public record BackupCreator(KopraClient client, AdminClient admin, Duration time
     private long listGroups(ShardMap shardMap, FileChannel groupList) throws IOException {
         ProgressBar progress = new ProgressBar(progressPrinter, "Listing", shardMap.getShardsCount(), "shards");
         DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(groupList)));
-        GroupLister lister = new GroupLister(admin, shardMap, timeout);
+        GroupLister lister = new GroupLister(admin, shardMap, /* includesDeleted= */ true, timeout);
         long groupCount = 0;
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
             for (String groupId : lister.listShard(shard)) {

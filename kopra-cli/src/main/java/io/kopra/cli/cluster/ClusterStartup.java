@@ -70,7 +70,7 @@ final class ClusterStartup implements AutoCloseable {
 
     private static Optional<String> findObstacle(NodeStatus status) {
         if (status.getState() != NodeState.RUNNING) {
-            return Optional.of("is " + status.getState());
+            return Optional.of("is %s: %s".formatted(status.getState(), status.getWaitingReason()));
         }
         return status.getPeersList().stream()
                 .filter(peer -> !peer.getHasGrant())

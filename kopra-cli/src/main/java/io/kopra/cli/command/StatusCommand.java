@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.CatchUp;
 import io.kopra.cli.admin.ClusterStatus;
+import io.kopra.cli.admin.NodeSummary;
 import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.Json;
@@ -85,6 +86,15 @@ public final class StatusCommand implements KopraCommand {
                                 node.laggingGroupCount(),
                                 String.join("; ", node.problems())))
                         .toList()));
+        for (NodeSummary node : status.nodes()) {
+            node.divergences()
+                    .forEach(group -> lines.add("%s found different rows in group %s at position %d; repaired sites: %s"
+                            .formatted(
+                                    node.name(),
+                                    Text.escapeText(group.groupId()),
+                                    group.position(),
+                                    group.repairedSites())));
+        }
         return String.join("\n", lines);
     }
 

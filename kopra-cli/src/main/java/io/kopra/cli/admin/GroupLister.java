@@ -1,4 +1,4 @@
-package io.kopra.cli.backup;
+package io.kopra.cli.admin;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
@@ -25,18 +25,20 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists every group of a cluster once, deleted ones included. A node may lack groups that were created while it was
+ * Lists every group of a cluster once. A node may lack groups that were created while it was
  * down, so this merges the nodes' lists shard by shard, and requires a majority of each shard's voters.
  */
-final class GroupLister {
+public final class GroupLister {
     private static final int PAGE_GROUPS = 2_000;
 
     private final AdminClient admin;
     private final ShardMap shardMap;
+    private final boolean includesDeleted;
     private final Duration timeout;
     private final Map<Integer, NodeCursor> cursors = new HashMap<>();
 
-    GroupLister(AdminClient admin, ShardMap shardMap, Duration timeout) {
+    public GroupLister(AdminClient admin, ShardMap shardMap, boolean includesDeleted, Duration timeout) {
+        this.includesDeleted = includesDeleted;
         this.admin = admin;
         this.shardMap = shardMap;
         this.timeout = timeout;
@@ -44,7 +46,7 @@ final class GroupLister {
     }
 
     /** Shards must be requested in ascending order. */
-    Set<String> listShard(int shardIndex) {
+    public Set<String> listShard(int shardIndex) {
         Shard shard = shardMap.getShards(shardIndex);
         Set<String> groupIds = new TreeSet<>();
         List<String> failures = new ArrayList<>();
@@ -111,7 +113,7 @@ final class GroupLister {
             ListGroupsRequest request = ListGroupsRequest.newBuilder()
                     .setPageToken(pageToken)
                     .setLimit(PAGE_GROUPS)
-                    .setIncludesDeleted(true)
+                    .setIncludesDeleted(includesDeleted)
                     .build();
             return admin.listGroups(member.getAddress(), request, timeout);
         }

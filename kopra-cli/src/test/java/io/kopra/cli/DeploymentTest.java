@@ -1,0 +1,119 @@
+package io.kopra.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.gson.JsonObject;
+import io.kopra.server.NodeServer;
+import io.kopra.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The steps of a real deployment, with three nodes in this JVM. */
+@Timeout(120)
+class DeploymentTest {
+    private static final List<String> NODE_NAMES = List.of("a1", "b1", "c1");
+
+    private final Map<String, NodeServer> servers = new HashMap<>();
+    private Cli client;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void renderDeployment() throws IOException {
+        StringBuilder hosts = new StringBuilder("data_directory: data\nsites:\n");
+        List<ServerSocket> freePorts = new ArrayList<>();
+        for (String name : NODE_NAMES) {
+            freePorts.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+            hosts.append("  %s: {%s: '127.0.0.1:%d'}\n"
+                    .formatted(name.charAt(0), name, freePorts.getLast().getLocalPort()));
+        }
+        Path hostsFile = Files.writeString(directory.resolve("hosts.yaml"), hosts);
+        Cli.createWithArguments()
+                .runJson("deploy", "render", "--hosts", hostsFile, "--output", directory)
+                .requireSuccess();
+        for (ServerSocket freePort : freePorts) {
+            freePort.close();
+        }
+        client = Cli.createWithArguments("--config", directory.resolve("client.yaml"));
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        for (NodeServer server : servers.values()) {
+            server.close();
+        }
+    }
+
+    @Test
+    void initNeedsEveryNodeAndIsRepeatable() throws Exception {
+        startNodes("a1", "b1");
+        client.runJson("init").requireError(1, "UNAVAILABLE", "No node was initialized");
+        startNodes("c1");
+
+        JsonObject first = client.runJson("init", "--shards", 16).requireSuccess();
+        client.runJson("put", "group", "key", "value", "--timeout", 60).requireSuccess();
+        JsonObject second = client.runJson("init").requireSuccess();
+
+        assertThat(first.get("initialized_node_count").getAsInt()).isEqualTo(3);
+        assertThat(second.get("initialized_node_count").getAsInt()).isZero();
+        assertThat(second.get("cluster_id")).isEqualTo(first.get("cluster_id"));
+        assertThat(Files.getPosixFilePermissions(directory.resolve("nodes/a1/node.key")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void initDoesNotGiveAWipedNodeItsOldMemberId() throws Exception {
+        startNodes("a1", "b1", "c1");
+        client.runJson("init", "--shards", 16).requireSuccess();
+        servers.remove("c1").close();
+        MoreFiles.deleteRecursively(directory.resolve("data/c1"));
+        startNodes("c1");
+
+        JsonObject result = client.runJson("init", "--shards", 16).requireSuccess();
+
+        assertThat(result.get("initialized_node_count").getAsInt()).isZero();
+    }
+
+    @Test
+    void clientCertificateIsLimitedToItsPrefix() throws Exception {
+        startNodes("a1", "b1", "c1");
+        client.runJson("init", "--shards", 16).requireSuccess();
+        Cli cert = Cli.createWithArguments("--directory", directory.resolve("certificates"));
+        cert.runJson("cert", "create-client", "app", "--group-prefix", "app/").requireSuccess();
+        cert.runJson("cert", "renew", "app", "--days", 2).requireSuccess();
+        cert.runJson("cert", "create-ca").requireError(1, "IO_ERROR", "ca.key");
+        Path configFile = Files.writeString(
+                directory.resolve("app.yaml"),
+                Files.readString(directory.resolve("client.yaml")).replace("admin.", "app."));
+        Cli application = Cli.createWithArguments("--config", configFile, "--timeout", 60);
+
+        application.runJson("put", "app/1", "key", "value").requireSuccess();
+        application.runJson("put", "other", "key", "value").requireError(1, "PERMISSION_DENIED");
+        application.runJson("status").requireError(1, "PERMISSION_DENIED");
+    }
+
+    private void startNodes(String... names) throws Exception {
+        for (String name : names) {
+            NodeConfig config = NodeConfig.load(directory.resolve("nodes", name, "node.yaml"));
+            servers.put(
+                    name,
+                    NodeServer.start(
+                            config.toBuilder().setStorageMemoryBytes(32 << 20).build()));
+        }
+    }
+}

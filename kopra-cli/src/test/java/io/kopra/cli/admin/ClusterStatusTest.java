@@ -1,0 +1,93 @@
+package io.kopra.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
+import io.kopra.client.AdminClient.NodeResult;
+import io.kopra.core.membership.ShardMaps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+    private static final ShardMap SHARD_MAP = ShardMaps.createShardMap(
+            "id",
+            Stream.of("a", "b", "c")
+                    .map(name -> Site.newBuilder().setName(name).build())
+                    .toList(),
+            Stream.of("a1", "a2", "b1", "b2", "c1", "c2")
+                    .map(name -> Member.newBuilder()
+                            .setNodeName(name)
+                            .setSite(name.charAt(0) - 'a')
+                            .setAddress(name)
+                            .build())
+                    .toList(),
+            4);
+
+    /** {@code changeStatus} applies to node c2. */
+    private static ClusterStatus summarizeCluster(
+            ShardMap shardMap, Set<String> deadNodeNames, Consumer<NodeStatus.Builder> changeStatus) {
+        List<NodeResult<NodeStatus>> results = new ArrayList<>();
+        for (Member member : shardMap.getMembersList()) {
+            NodeStatus.Builder status = NodeStatus.newBuilder()
+                    .setClusterId("id")
+                    .setMemberId(member.getMemberId())
+                    .setShardMapVersion(1)
+                    .setState(NodeState.RUNNING)
+                    .addPeers(PeerStatus.newBuilder().setHasGrant(true));
+            if (member.getNodeName().equals("c2")) {
+                changeStatus.accept(status);
+            }
+            results.add(
+                    deadNodeNames.contains(member.getNodeName())
+                            ? new NodeResult<>(member, null, "refused")
+                            : new NodeResult<>(member, status.build(), null));
+        }
+        return ClusterStatus.summarizeCluster(shardMap, results);
+    }
+
+    @Test
+    void isFullyReplicatedOnlyWithoutAnyProblem() {
+        List<Consumer<NodeStatus.Builder>> problems = List.of(
+                status -> status.setState(NodeState.STARTING),
+                status -> status.setMemberId(99),
+                status -> status.setJoiningShardCount(1),
+                status -> status.setLaggingGroupCount(1),
+                status -> status.setIsWalStalled(true),
+                status -> status.getPeersBuilder(0).setHasGrant(false),
+                status -> status.getPeersBuilder(0).setHasChangeBacklog(true));
+        ShardMap.Builder joiningMap = SHARD_MAP.toBuilder();
+        joiningMap.getShardsBuilder(3).setJoiningSites(1 << 2);
+
+        assertThat(summarizeCluster(SHARD_MAP, Set.of(), _ -> {}).isFullyReplicated())
+                .isTrue();
+        assertThat(problems)
+                .noneMatch(problem ->
+                        summarizeCluster(SHARD_MAP, Set.of(), problem).isFullyReplicated());
+        assertThat(summarizeCluster(SHARD_MAP, Set.of("a1"), _ -> {}).isFullyReplicated())
+                .isFalse();
+        assertThat(summarizeCluster(joiningMap.build(), Set.of(), _ -> {}).isFullyReplicated())
+                .isFalse();
+    }
+
+    @Test
+    void countsVotersPerShard() {
+        ClusterStatus differentShards = summarizeCluster(SHARD_MAP, Set.of("a1", "b2"), _ -> {});
+
+        assertThat(summarizeCluster(SHARD_MAP, Set.of(), _ -> {}).faultTolerance())
+                .isEqualTo(1);
+        assertThat(differentShards.liveNodeCount()).isEqualTo(4);
+        assertThat(differentShards.faultTolerance()).isZero();
+        assertThat(differentShards.unavailableShardCount()).isZero();
+        assertThat(summarizeCluster(SHARD_MAP, Set.of("a1", "b1"), _ -> {}).unavailableShardCount())
+                .isEqualTo(2);
+    }
+}

@@ -1,0 +1,244 @@
+package io.kopra.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.Writes;
+import io.kopra.cli.Cli;
+import io.kopra.client.KopraClient;
+import io.kopra.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The data commands, their limits, and the life cycle of a cluster's processes. The tests share one node. */
+@Timeout(120)
+class SingleSiteTest {
+    @TempDir
+    static Path directory;
+
+    private static OwnedCluster owner;
+    private static LocalCluster cluster;
+    private static Cli client;
+    private static Cli operator;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        owner = OwnedCluster.startCluster(directory.resolve("with space"), TestClusters.createOptions(1));
+        cluster = owner.getCluster();
+        client = Cli.createWithArguments("--config", cluster.getClientConfigFile(), "--timeout", 60);
+        operator = Cli.createWithArguments("--directory", cluster.getDirectory());
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        owner.close();
+    }
+
+    @Test
+    void writesReadsAndDeletesText() {
+        String value = "@file ${env:HOME} \"é\" \uD83D\uDCEC\n\u001b[0m";
+        JsonObject write = client.runJson("put", "text", "clé", value).requireSuccess();
+
+        assertThat(write.get("outcome").getAsString()).isEqualTo("committed");
+        assertThat(write.get("position").getAsLong()).isEqualTo(1);
+        assertThat(client.runJson("get", "text", "clé")
+                        .requireSuccess()
+                        .get("value")
+                        .getAsString())
+                .isEqualTo(value);
+        assertThat(client.runText("get", "text", "clé").text()).endsWith("\\x0a\\x1b[0m\n");
+        client.runJson("delete", "text", "clé").requireSuccess();
+        assertThat(client.runJson("get", "text", "clé").text()).isEqualTo("{\"position\":2,\"value\":null}\n");
+    }
+
+    @Test
+    void scansRangesAndBinaryRows() {
+        Stream.of("a1", "a2", "a3", "b1")
+                .forEach(key -> client.runJson("put", "scan", key, "v").requireSuccess());
+        client.runJson("put", "scan", "ff", "fe00", "--hex").requireSuccess();
+
+        assertThat(client.runText("scan", "scan", "--prefix", "a", "--after", "a1")
+                        .text())
+                .isEqualTo("a2\tv\na3\tv\n");
+        assertThat(client.runJson("scan", "scan", "--limit", 1).text())
+                .isEqualTo("{\"position\":5,\"rows\":[{\"key\":\"a1\",\"value\":\"v\"}],\"has_more\":true}\n");
+        assertThat(client.runJson("scan", "scan", "--after", "b1").text()).contains("\"value_hex\":\"fe00\"");
+    }
+
+    @Test
+    void refusesAStalePositionAndDeduplicatesAnId() {
+        JsonObject first = client.runJson("put", "once", "k", "1", "--base-position", 0, "--transaction-id", "id-1")
+                .requireSuccess();
+
+        assertThat(client.runJson("put", "once", "k", "2", "--base-position", 0)
+                        .requireError(1, "STALE_POSITION")
+                        .get("outcome")
+                        .getAsString())
+                .isEqualTo("refused");
+        assertThat(client.runJson("put", "once", "k", "1", "--base-position", 0, "--transaction-id", "id-1")
+                        .requireSuccess())
+                .isEqualTo(first);
+    }
+
+    @Test
+    void acceptsEachLimitAndRefusesOneByteMore() throws IOException {
+        Path valueFile = Files.write(directory.resolve("value"), new byte[Limits.MAX_VALUE_BYTES]);
+        String groupId = "g".repeat(Limits.MAX_GROUP_ID_BYTES);
+        String key = "k".repeat(Limits.MAX_KEY_BYTES);
+
+        client.runJson("put", groupId, key, "--value-file", valueFile).requireSuccess();
+        client.runJson("put", groupId + "g", "k", "v").requireError(1, "LIMIT_EXCEEDED", "257");
+        client.runJson("put", "limits", key + "k", "v").requireError(1, "LIMIT_EXCEEDED", "4097");
+        client.runJson("get", "limits", key + "k").requireError(1, "LIMIT_EXCEEDED", "4097");
+        Files.write(valueFile, new byte[Limits.MAX_VALUE_BYTES + 1]);
+        client.runJson("put", "limits", "k", "--value-file", valueFile).requireError(1, "LIMIT_EXCEEDED", "1048577");
+        Files.write(valueFile, new byte[Limits.MAX_TRANSACTION_BYTES + 1]);
+        client.runJson("call", "limits", "name", "--argument-file", valueFile).requireError(1, "LIMIT_EXCEEDED");
+    }
+
+    @Test
+    void listsAndDeletesGroups() {
+        client.runJson("put", "list/1", "k", "v").requireSuccess();
+        client.runJson("put", "list/2", "k", "v").requireSuccess();
+        client.runJson("group", "delete", "list/1").requireSuccess();
+
+        assertThat(client.runText("group", "list", "--prefix", "list/").text()).isEqualTo("list/2\n");
+        assertThat(client.runText("scan", "list/1").text()).isEmpty();
+    }
+
+    @Test
+    void listsReplaysAndDiscardsADeadLetter() throws InterruptedException {
+        QueueMessage.Builder message = QueueMessage.newBuilder().addReceiverGroupIds("receiver");
+        message.getProcedureCallBuilder().setName("absent");
+        try (KopraClient sender = new KopraClient(cluster.loadClientConfig("a"))) {
+            sender.commitWrites(
+                            "sender", Writes.newBuilder().addMessages(message).build(), Duration.ofSeconds(60))
+                    .requireCommitted();
+        }
+        client.runJson("call", "receiver", "absent").requireError(1, "PROCEDURE_FAILED", "absent");
+
+        JsonObject page = client.waitUntil(
+                json -> !json.getAsJsonArray("dead_letters").isEmpty(), "dead-letter", "list", "receiver");
+        String id = page.getAsJsonArray("dead_letters")
+                .get(0)
+                .getAsJsonObject()
+                .get("id")
+                .getAsString();
+        client.runJson("dead-letter", "replay", "receiver", id).requireError(1, "PROCEDURE_FAILED");
+        client.runJson("dead-letter", "discard", "receiver", id).requireSuccess();
+        assertThat(client.runJson("dead-letter", "list", "receiver")
+                        .requireSuccess()
+                        .getAsJsonArray("dead_letters"))
+                .isEmpty();
+    }
+
+    @Test
+    void secondProcessOnTheSameDirectoryOrPortHarmsNothing() throws Exception {
+        Path configFile = cluster.getNodeConfigFile("a1");
+        Path otherConfigFile = Files.writeString(
+                configFile.resolveSibling("other.yaml"),
+                Files.readString(configFile).replaceFirst("data_directory: .*", "data_directory: other"));
+
+        TestClusters.runNode(configFile).requireError(1, "IO_ERROR", "in use");
+        TestClusters.runNode(otherConfigFile).requireError(1, "IO_ERROR", "in use");
+        client.runJson("put", "unharmed", "k", "v").requireSuccess();
+    }
+
+    @Test
+    void refusesUnknownTargetsAndAnotherShape() {
+        operator.runJson("cluster", "kill", "a", "b").requireError(2, "USAGE", "'b'");
+        operator.runJson("cluster", "partition", "a", "a").requireError(2, "USAGE", "two sides");
+        operator.runJson("cluster", "start", "--sites", 3).requireError(1, "CLUSTER_MISMATCH", "--sites");
+        client.runJson("status", "--site", "z").requireError(2, "USAGE", "'z'");
+        client.runJson("status").requireSuccess();
+    }
+
+    @Test
+    void reopensItsDataAfterAnotherProgramTookItsPort() throws Exception {
+        client.runJson("put", "reopened", "k", "v").requireSuccess();
+        int port =
+                new ClusterDirectory(cluster.getDirectory()).readState().ports().basePort() + 1;
+        operator.runJson("cluster", "stop").requireSuccess();
+        assertThat(cluster.findPid("a1")).isEmpty();
+
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            operator.runJson("cluster", "start").requireSuccess();
+            assertThat(client.runText("get", "reopened", "k").text()).isEqualTo("v\n");
+        }
+    }
+
+    @Test
+    void doesNotSignalAnotherProcessWithTheRecordedPid() throws Exception {
+        ManagedProcess node = new ClusterDirectory(cluster.getDirectory()).getProcess("a1");
+        String earlierIdentity =
+                Files.readString(node.identityFile()).replaceFirst("\"start_ticks\":\"\\d+", "\"start_ticks\":\"1");
+        Path identityFile = Files.writeString(directory.resolve("earlier.json"), earlierIdentity);
+
+        new ManagedProcess("earlier", identityFile, node.logFile()).sendSignal(ManagedProcess.Signal.KILL);
+
+        client.runJson("put", "alive", "k", "v").requireSuccess();
+    }
+
+    @Test
+    void pausedClusterEndsWithItsKilledOwnerAndItsDataFitsNoOtherCluster() throws Exception {
+        LocalCluster otherCluster = new LocalCluster(directory.resolve("other"));
+        Process otherOwner =
+                TestClusters.startJava(Owner.class, otherCluster.getDirectory().toString());
+        try {
+            assertThat(otherOwner.inputReader(StandardCharsets.UTF_8).readLine())
+                    .isEqualTo("ready");
+            otherCluster.pauseNodes(List.of("a"));
+        } finally {
+            otherOwner.destroyForcibly();
+        }
+
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        for (String name : List.of("a1", "proxy")) {
+            assertThat(new ClusterDirectory(otherCluster.getDirectory())
+                            .getProcess(name)
+                            .awaitExit(deadlineNanos))
+                    .as(name)
+                    .isTrue();
+        }
+        NodeConfig otherConfig = NodeConfig.load(otherCluster.getNodeConfigFile("a1"));
+        Path mixedConfigFile = directory.resolve("mixed.yaml");
+        NodeConfig.newBuilder(
+                        "a1", cluster.getAddress(cluster.getNodes().getFirst()), otherCluster.getDataDirectory("a1"))
+                .setListenAddress(otherConfig.network().listenAddress())
+                .setTls(NodeConfig.load(cluster.getNodeConfigFile("a1"))
+                        .network()
+                        .tls())
+                .build()
+                .writeFile(mixedConfigFile);
+        TestClusters.runNode(mixedConfigFile)
+                .requireError(
+                        1,
+                        "IO_ERROR",
+                        otherCluster.getAddress(otherCluster.getNodes().getFirst()));
+    }
+
+    /** Owns a cluster until it is killed, or until the test's JVM closes its standard input. */
+    static final class Owner {
+        public static void main(String[] arguments) throws Exception {
+            try (OwnedCluster _ = OwnedCluster.startCluster(Path.of(arguments[0]), TestClusters.createOptions(1))) {
+                System.out.println("ready");
+                System.in.readAllBytes();
+            }
+        }
+    }
+}

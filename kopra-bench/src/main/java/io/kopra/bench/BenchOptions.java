@@ -72,7 +72,8 @@ public final class BenchOptions {
     @Option(
             names = "--load-concurrency",
             paramLabel = "N",
-            description = "Groups that are loaded or verified at once. Default: 1000, or 5%% of the groups up to 16000.")
+            description =
+                    "Groups that are loaded or verified at once. Default: 1000, or 5%% of the groups up to 16000.")
     public @Nullable Integer loadConcurrency;
 
     @Option(

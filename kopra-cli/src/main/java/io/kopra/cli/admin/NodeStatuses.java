@@ -1,7 +1,9 @@
 package io.kopra.cli.admin;
 
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.framework.CommandException;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
 import java.time.Duration;
@@ -18,7 +20,8 @@ public record NodeStatuses(ShardMap shardMap, List<NodeResult<NodeStatus>> resul
         for (NodeResult<NodeStatus> result : results) {
             String failure = result.failure();
             if (failure != null && failure.startsWith(ErrorCode.PERMISSION_DENIED.name())) {
-                throw new CommandException(ErrorCode.PERMISSION_DENIED.name(), "This command needs an admin certificate. " + failure);
+                throw new CommandException(
+                        ErrorCode.PERMISSION_DENIED.name(), "This command needs an admin certificate. " + failure);
             }
             if (result.value() != null && result.value().getShardMapVersion() > shardMap.getVersion()) {
                 try {

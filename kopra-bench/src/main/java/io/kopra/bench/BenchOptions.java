@@ -73,7 +73,7 @@ public final class BenchOptions {
             names = "--load-concurrency",
             paramLabel = "N",
             description =
-                    "Groups that are loaded or verified at once. Default: 1000, or 5%% of the groups up to 16000.")
+                    "The most groups that are loaded or verified at once. Default: 1000, or 5%% of the groups up to 16000.")
     public @Nullable Integer loadConcurrency;
 
     @Option(

@@ -88,16 +88,22 @@ public final class GroupSweeper {
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         int workerCount = Math.min(concurrency, taskCount);
         CountDownLatch runningWorkers = new CountDownLatch(workerCount);
+        ConcurrencyLimit limit = new ConcurrencyLimit(workerCount);
         for (int worker = 0; worker < workerCount; worker++) {
             Thread.startVirtualThread(() -> {
                 try {
-                    long index;
-                    while (failure.get() == null
-                            && !isStopped.getAsBoolean()
-                            && (index = nextIndex.getAndIncrement()) < taskCount) {
+                    BooleanSupplier runNextTask = () -> {
+                        long index;
+                        if (failure.get() != null
+                                || isStopped.getAsBoolean()
+                                || (index = nextIndex.getAndIncrement()) >= taskCount) {
+                            return false;
+                        }
                         task.accept((int) index);
                         completedCount.increment();
-                    }
+                        return true;
+                    };
+                    limit.repeatTask(runNextTask);
                 } catch (RuntimeException exception) {
                     failure.compareAndSet(null, exception);
                 } finally {
@@ -108,6 +114,7 @@ public final class GroupSweeper {
         boolean isFinished = false;
         while (!isFinished) {
             isFinished = runningWorkers.await(1, TimeUnit.SECONDS);
+            limit.adjustLimit();
             listener.onStepProgress(step, completedCount.sum(), taskCount);
         }
         RuntimeException exception = failure.get();

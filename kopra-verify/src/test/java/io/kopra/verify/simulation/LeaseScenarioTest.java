@@ -18,6 +18,7 @@ import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.workload.Ledger;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +149,40 @@ class LeaseScenarioTest {
         assertThat(script.describeReplica("g0", B).getMarkedPosition())
                 .isEqualTo(script.testbed.checker().getChosenPosition("g0"));
         heal.run();
+    }
+
+    @Test
+    void majorityQueryRanksALongTailOfAnOldBallotBelowANewerBallot() {
+        Runnable healTail = script.dropMessages(sent -> sent.senderSite() == A && sent.receiverSite() != E);
+        IntStream.range(0, 5).forEach(_ -> script.submit(A, script.createWrite(GROUP_ID)));
+        script.runFor(ROUND_TRIP_NANOS);
+        Runnable healE = script.dropMessages(
+                sent -> sent.receiverSite() == E && !sent.message().hasPositionQuery());
+        Runnable healA = script.isolateSites(A);
+        script.commitWrite(D);
+        int deposedSite = script.describeReplica(GROUP_ID, B).getIsLeader() ? B : C;
+        Runnable healDeposed = script.isolateSites(deposedSite);
+        List.of(healTail, healA).forEach(Runnable::run);
+        script.runFor(2 * LEASE_NANOS);
+        long position = script.commitWrite(D);
+
+        // The deposed leader hears heartbeats, and the ends of the logs of D and E, and nothing else.
+        Runnable healReplies = script.dropMessages(sent ->
+                sent.receiverSite() == deposedSite && !(sent.message().hasPositionReply() && sent.senderSite() >= D));
+        Runnable healLeases = script.addRule(transmission -> {
+            if (transmission.containsNodeMessage(NodeMessage.KindCase.LEASE_REPLY)) {
+                transmission.dropFrame();
+            }
+        });
+        healDeposed.run();
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, E).getLastPosition()).isGreaterThan(position);
+        PendingResponse read = script.submit(deposedSite, script.createRead(GROUP_ID));
+        script.runFor(2 * ROUND_TRIP_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, deposedSite).getMarkedPosition())
+                .isEqualTo(position);
+        List.of(healE, healReplies, healLeases).forEach(Runnable::run);
+        assertThat(read.awaitResponse().getPosition()).isGreaterThanOrEqualTo(position);
     }
 
     /** Reads every millisecond until the write commits; the safety checks fail any read that misses it. */

@@ -1,11 +1,11 @@
 package io.kopra.verify.simulation.check;
 
+import io.kopra.api.proto.Shard;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.cluster.Machine;
-import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,60 +17,63 @@ final class GrantTracker {
     /** {@code usableUntilNanos} is on the holder's clock, less the margin that the holder must leave. */
     private record Grant(int holderIncarnation, long usableUntilNanos, long shardMapVersion) {}
 
-    private record Identity(int memberId, int incarnation) {}
+    private record RunningMember(Machine machine, int incarnation) {}
 
-    private final SimulatedCluster cluster;
-    private final Map<Machine, Identity> runningProcesses = new HashMap<>();
+    private static final Comparator<Grant> GRANT_ORDER =
+            Comparator.comparingInt(Grant::holderIncarnation).thenComparingLong(Grant::usableUntilNanos);
 
-    /** By grantor, then by the holder's member id. The inner maps never change, so that they can be captured. */
-    private final Map<Machine, Map<Integer, Grant>> grants = new HashMap<>();
+    private final double driftMargin;
+    private final Map<Integer, RunningMember> runningMembers = new HashMap<>();
 
-    GrantTracker(SimulatedCluster cluster) {
-        this.cluster = cluster;
+    /** By the member ids of the grantor and the holder. The inner maps never change, so that they can be captured. */
+    private final Map<Integer, Map<Integer, Grant>> grants = new HashMap<>();
+
+    GrantTracker(double maxClockDrift) {
+        driftMargin = 2 * maxClockDrift;
     }
 
     /** Takes note of a frame that {@code sender} originates. */
     void recordFrame(Machine sender, Frame frame) {
-        runningProcesses.put(sender, new Identity(frame.getSenderMemberId(), frame.getSenderIncarnation()));
+        runningMembers.put(frame.getSenderMemberId(), new RunningMember(sender, frame.getSenderIncarnation()));
         for (NodeMessage message : frame.getNodeMessagesList()) {
-            if (message.getLeaseReply().getGrantNanos() > 0) {
-                recordGrant(sender, frame.getReceiverMemberId(), message.getLeaseReply());
+            LeaseReply reply = message.getLeaseReply();
+            if (reply.getGrantNanos() > 0) {
+                long usableUntilNanos = reply.getSentNanos() + (long) (reply.getGrantNanos() * (1 - driftMargin));
+                Map<Integer, Grant> issuedGrants =
+                        new HashMap<>(grants.getOrDefault(frame.getSenderMemberId(), Map.of()));
+                issuedGrants.merge(
+                        frame.getReceiverMemberId(),
+                        new Grant(reply.getHolderIncarnation(), usableUntilNanos, reply.getShardMapVersion()),
+                        BinaryOperator.maxBy(GRANT_ORDER));
+                grants.put(frame.getSenderMemberId(), issuedGrants);
             }
         }
     }
 
     void recordStop(Machine machine) {
-        runningProcesses.remove(machine);
+        runningMembers.values().removeIf(member -> member.machine.equals(machine));
     }
 
-    /** Returns a test, for any later time, of whether a site can use a grant that the group's voter has issued by now. Only grants of the latest epoch count. */
-    IntPredicate captureGrants(String groupId, int grantorSite, ShardEpochs epochs) {
-        Map<Integer, Grant> issuedGrants = grants.getOrDefault(cluster.findVoter(groupId, grantorSite), Map.of());
+    /**
+     * Returns a test, for any later time, of whether a site's voter can use a grant that the voter of {@code grantorSite}
+     * has issued by now. Only the voters and grants of the shard's latest epoch count.
+     */
+    IntPredicate captureGrants(ShardEpochs epochs, int grantorSite) {
+        Map<Integer, Grant> issuedGrants = grants.getOrDefault(findVoterId(epochs, grantorSite), Map.of());
         return holderSite -> {
-            Machine holder = cluster.findVoter(groupId, holderSite);
-            Identity process = runningProcesses.get(holder);
-            Grant grant = process == null ? null : issuedGrants.get(process.memberId);
-            return process != null
+            int holderId = findVoterId(epochs, holderSite);
+            RunningMember holder = runningMembers.get(holderId);
+            Grant grant = issuedGrants.get(holderId);
+            return holder != null
                     && grant != null
                     && grant.shardMapVersion >= epochs.getLatestRecord().getEpoch()
-                    && ShardRecords.findJoin(epochs.getLatestRecord(), holderSite) == null
-                    && grant.holderIncarnation == process.incarnation
-                    && holder.getHardware().clock.getMonotonicNanos() < grant.usableUntilNanos;
+                    && grant.holderIncarnation == holder.incarnation
+                    && holder.machine.getHardware().clock.getMonotonicNanos() < grant.usableUntilNanos;
         };
     }
 
-    private void recordGrant(Machine grantor, int holderMemberId, LeaseReply reply) {
-        double margin = 2 * cluster.getSettings().timing().maxClockDrift();
-        Grant grant = new Grant(
-                reply.getHolderIncarnation(),
-                reply.getSentNanos() + (long) (reply.getGrantNanos() * (1 - margin)),
-                reply.getShardMapVersion());
-        Map<Integer, Grant> issuedGrants = new HashMap<>(grants.getOrDefault(grantor, Map.of()));
-        issuedGrants.merge(
-                holderMemberId,
-                grant,
-                BinaryOperator.maxBy(
-                        Comparator.comparingInt(Grant::holderIncarnation).thenComparingLong(Grant::usableUntilNanos)));
-        grants.put(grantor, issuedGrants);
+    private static int findVoterId(ShardEpochs epochs, int site) {
+        Shard record = epochs.getLatestRecord();
+        return ShardRecords.findJoin(record, site) == null ? record.getMemberIds(site) : ShardRecords.NO_MEMBER;
     }
 }

@@ -42,7 +42,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
-        this.grantTracker = new GrantTracker(cluster);
+        this.grantTracker = new GrantTracker(cluster.getSettings().timing().maxClockDrift());
         this.epochsByShard = cluster.getMembership().getLatestMap().getShardsList().stream()
                 .map(ShardEpochs::new)
                 .toList();
@@ -191,7 +191,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             CommitRuleChecker commitRule = new CommitRuleChecker(
                     groupId,
                     epochs.getLatestRecord().getMemberIdsCount(),
-                    site -> grantTracker.captureGrants(groupId, site, epochs));
+                    site -> grantTracker.captureGrants(epochs, site));
             ConsensusChecker consensus = new ConsensusChecker(groupId, epochs, commitRule, entry -> {
                 if (!groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
                     history.appendEntry(DecodedEntry.decodeEntry(entry));

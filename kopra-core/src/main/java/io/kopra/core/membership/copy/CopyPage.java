@@ -229,8 +229,11 @@ final class CopyPage {
             completeReplica(group, replica);
             int heldSites = SiteSets.of(context.getSite());
             for (int index = 0; index < listings.size(); index++) {
-                if (listings.get(index).isVoter() && holdsLog(group.headers[index], replica)) {
-                    heldSites |= SiteSets.of(listings.get(index).source().getSite());
+                int site = listings.get(index).source().getSite();
+                GroupHeader header = group.headers[index];
+                if (listings.get(index).isVoter()
+                        && (holdsLog(header, replica) || isSkippedWitness(header, site, replica))) {
+                    heldSites |= SiteSets.of(site);
                 }
             }
             if (replica.getLastPosition() > 0
@@ -263,6 +266,16 @@ final class CopyPage {
         } else if (replica.hasRows() && replica.getCommitPosition() > 0 && !mustHoldRows(group)) {
             replicas.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
+    }
+
+    /** A witness that has the placement needs no stable entry: leaders leave it out of those too. */
+    private static boolean isSkippedWitness(GroupHeader header, int site, Replica replica) {
+        GroupState state = replica.getState();
+        return replica.getStablePosition() == replica.getLastPosition()
+                && header.getStablePosition() == header.getLastPosition()
+                && !Placements.isRowSite(state.getPlacement(), site)
+                && header.getState().getPlacement().equals(state.getPlacement())
+                && header.getState().getIsDeleted() == state.getIsDeleted();
     }
 
     private static boolean holdsLog(GroupHeader header, Replica replica) {

@@ -36,6 +36,10 @@ Two cases were found by reasoning, not by a seed:
   now asks the system shard, whose answers carry the newer map.
 - `kopra init` repeated on a wiped node would hand out its old member id. So a freshly initialized node runs the check too.
 
+One seed in 6,000 left a node starting for good. A rebuilt member's activation was committed, and the controller's disk was
+lost before any other node adopted that map. A restarted third node then counted only itself, because its one live peer was
+still joining in its map. A joining member now counts if it has a record of the node.
+
 ## Empty nodes
 
 An empty node has no seeds. Its peers' heartbeats, or the controller's probes, tell it whom to ask. It requests admission with

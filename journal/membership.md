@@ -43,6 +43,10 @@ that is committed but not adopted is found by the next change.
 Committing on every report produced 118 maps in the 150 s of the first run on real processes, in bursts, and each goes to
 every node. The controller now commits at most one per half lease duration. Maps still travel whole; at 1,000 nodes they should be deltas.
 
+A seed in which a decommissioned node read its own removal exposed a way to fork the map: the node refused to adopt that
+map, and would have gone on to commit a change to its older one at the newer position. The simulator kills such a process at
+once, but the server finishes its iteration. The update now ends there.
+
 ## Even load against few peers
 
 The fewest moves take a slice from every node of the site, which makes the new node a peer of nearly the whole cluster.

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.api.proto.ErrorCode;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Mutations;
@@ -53,8 +54,13 @@ final class MapStore {
         ReadRequest.Builder read =
                 ReadRequest.newBuilder().addQueries(Query.newBuilder().setGet(MAP_KEY));
         submitRequest(Request.newBuilder().setRead(read), onFinished, response -> {
-            publishMap(StoredMessages.parseMessage(
-                    ShardMap.parser(), response.getResults(0).getValue()));
+            ShardMap stored = StoredMessages.parseMessage(ShardMap.parser(), response.getResults(0).getValue());
+            publishMap(stored);
+            if (getShardMap().getVersion() < stored.getVersion()) {
+                // This node was not able to adopt it, and a change to its own map would fork the versions.
+                onFinished.accept(KopraException.createError(ErrorCode.UNAVAILABLE, "The node is no longer a member"));
+                return;
+            }
             ShardMap successor = tryChange(change, onFinished);
             if (successor != null) {
                 submitRequest(createCommit(successor, response.getPosition()), onFinished, _ -> {

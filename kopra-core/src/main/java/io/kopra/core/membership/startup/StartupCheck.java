@@ -185,11 +185,18 @@ public final class StartupCheck {
         }
     }
 
+    /** A joining member counts for its site only if it has seen this node, and so could contradict it. */
     private boolean hasMajority(Shard shard) {
-        int ownSiteSourceId = ShardRecords.getSourceId(shard, nodeRecord.getSite());
-        int answerCount = 1 + ShardRecords.countSources(shard, id -> id != ownSiteSourceId && hasAnswered(id));
-        int possibleCount =
-                1 + ShardRecords.countSources(shard, id -> id != ownSiteSourceId && !lostMemberIds.contains(id));
+        int answerCount = 1;
+        int possibleCount = 1;
+        for (int site = 0; site < shard.getMemberIdsCount(); site++) {
+            if (site != nodeRecord.getSite()) {
+                int sourceId = ShardRecords.getSourceId(shard, site);
+                PeerRecord memberReport = reportsByMemberId.get(shard.getMemberIds(site));
+                answerCount += hasAnswered(sourceId) || (memberReport != null && memberReport.getIncarnation() > 0) ? 1 : 0;
+                possibleCount += sourceId != ShardRecords.NO_MEMBER && !lostMemberIds.contains(sourceId) ? 1 : 0;
+            }
+        }
         return answerCount >= Math.min(possibleCount, ShardRecords.getMajority(shard));
     }
 

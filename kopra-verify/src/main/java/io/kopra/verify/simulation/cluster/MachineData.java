@@ -1,5 +1,7 @@
 package io.kopra.verify.simulation.cluster;
 
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
@@ -166,8 +168,9 @@ public final class MachineData {
 
     /** Sets the data aside and restarts the node, as the server does. */
     void handleDataLoss(String reason) {
-        boolean isRetired = cluster.isRetiring(machine)
-                && ShardRecords.findMemberById(cluster.getMembership().getLatestMap(), getMemberId()) == null;
+        // A node may read its removal from the system group before any other node has adopted that map.
+        Member member = ShardRecords.findMemberById(cluster.getMembership().getLatestMap(), getMemberId());
+        boolean isRetired = cluster.isRetiring(machine) && (member == null || member.getState() == MemberState.LEAVING);
         if (isIntact() && !isRetired) {
             throw new Violation(
                     "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));

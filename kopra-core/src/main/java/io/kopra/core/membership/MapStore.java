@@ -1,11 +1,11 @@
 package io.kopra.core.membership;
 
-import io.kopra.api.proto.ErrorCode;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Mutations;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
@@ -54,7 +54,8 @@ final class MapStore {
         ReadRequest.Builder read =
                 ReadRequest.newBuilder().addQueries(Query.newBuilder().setGet(MAP_KEY));
         submitRequest(Request.newBuilder().setRead(read), onFinished, response -> {
-            ShardMap stored = StoredMessages.parseMessage(ShardMap.parser(), response.getResults(0).getValue());
+            ShardMap stored = StoredMessages.parseMessage(
+                    ShardMap.parser(), response.getResults(0).getValue());
             publishMap(stored);
             if (getShardMap().getVersion() < stored.getVersion()) {
                 // This node was not able to adopt it, and a change to its own map would fork the versions.

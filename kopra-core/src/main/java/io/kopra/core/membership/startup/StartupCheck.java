@@ -193,7 +193,8 @@ public final class StartupCheck {
             if (site != nodeRecord.getSite()) {
                 int sourceId = ShardRecords.getSourceId(shard, site);
                 PeerRecord memberReport = reportsByMemberId.get(shard.getMemberIds(site));
-                answerCount += hasAnswered(sourceId) || (memberReport != null && memberReport.getIncarnation() > 0) ? 1 : 0;
+                answerCount +=
+                        hasAnswered(sourceId) || (memberReport != null && memberReport.getIncarnation() > 0) ? 1 : 0;
                 possibleCount += sourceId != ShardRecords.NO_MEMBER && !lostMemberIds.contains(sourceId) ? 1 : 0;
             }
         }

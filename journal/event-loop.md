@@ -99,3 +99,9 @@ submitted with its request. The change was not kept.
 
 With no clients, a node with four peers used 0.024 cores beside the JIT compiler: 55 loop and 80 I/O wake-ups a second,
 for heartbeats and leases. The loop itself wakes once a second when nothing is due.
+
+## The interval on a quiet machine
+
+With the machine to itself, `mail-write` at 30,000 a second gave 3,459 commits per core-second with 84.9% in budget at
+2 ms, and 3,493 with 98.7% at 1 ms (one run each; the host was busier during the first). At that rate an iteration already
+carries dozens of commits, so the longer interval saves nothing. The default is now 1 ms.

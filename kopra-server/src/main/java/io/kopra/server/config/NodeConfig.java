@@ -99,7 +99,7 @@ public record NodeConfig(
         private List<Path> procedureJars = List.of();
         private Timing timing = Timing.DEFAULT;
         private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;
-        private Duration iterationInterval = Duration.ofMillis(2);
+        private Duration iterationInterval = Duration.ofMillis(1);
 
         private Builder(String nodeName, String address, Path dataDirectory) {
             this.nodeName = nodeName;

@@ -97,7 +97,8 @@ final class RocksOptions implements AutoCloseable {
                         .setMinBlobSize(MIN_BLOB_BYTES)
                         .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                         .setBlobCompactionReadaheadSize(32 << 10);
-            case HEADERS -> createUniversalOptions();
+            // Headers are rewritten with every commit and mostly read from the header cache, so they merge lazily.
+            case HEADERS -> createUniversalOptions().setLevel0FileNumCompactionTrigger(10);
             case ENTRIES, METADATA -> createDeleteHeavyOptions();
         };
         options.setTableFormatConfig(createTableFormat())

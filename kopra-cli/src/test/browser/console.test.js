@@ -165,6 +165,9 @@ describe("console", () => {
     await runClusterCommand("kill", "c", "d", "e");
     await waitForText("#health", "Unavailable");
     await waitForCount("#site-map .link.down", 7);
+    await waitForText("#node-table .badge", "not voting");
+    await waitForText("#summary .value", /^0requests\/s/);
+    await waitForText("#summary .note", /^[1-9].* failures/);
     await waitForText("#summary .note", "4,096 shards have no majority");
     await lookUpGroup(HTML_GROUP_ID);
     await waitForText("#group-details", "no majority");

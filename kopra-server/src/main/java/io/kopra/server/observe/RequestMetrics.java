@@ -57,7 +57,10 @@ public final class RequestMetrics {
             long durationNanos = System.nanoTime() - arrivalNanos;
             boolean isRead = operation == OperationCase.READ;
             (isRead ? readTimer : commitTimer).record(durationNanos, TimeUnit.NANOSECONDS);
-            (isRead ? readLatencies : commitLatencies).recordDuration(durationNanos);
+            if (!response.hasError()
+                    || !FAILURE_CODES.contains(response.getError().getCode())) {
+                (isRead ? readLatencies : commitLatencies).recordDuration(durationNanos);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class KeyTest {
     private static final long SEED = 7301;
@@ -40,6 +41,7 @@ class KeyTest {
     }
 
     @Test
+    @Timeout(60)
     void decoderAcceptsOnlyCanonicalEncodings() {
         int acceptedCount = 0;
         int iterationCount = 200_000;

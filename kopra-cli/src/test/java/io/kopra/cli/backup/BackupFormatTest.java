@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.kopra.api.Mutations;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.core.proto.BackupChunk;
@@ -16,6 +17,7 @@ import io.kopra.core.transaction.OutboxKeys;
 import io.kopra.core.transaction.RowSpace;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -83,7 +85,9 @@ class BackupFormatTest {
 
     /** Checksums are recomputed, so the damage reaches the decoder and the code that plans a restore. */
     @Test
+    @Timeout(60)
     void refusesOrAcceptsMutatedRecordsWithoutAnInternalError() throws IOException {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         Random random = new Random(1);
         byte[] original = BackupRecord.newBuilder()
                 .setChunk(createChunk("a", 1, 0, true))
@@ -97,6 +101,7 @@ class BackupFormatTest {
                 record[random.nextInt(record.length)] = (byte) random.nextInt(random.nextBoolean() ? 16 : 256);
             }
             byte[] file = encodeFile(record);
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
             try {
                 BackupIndex index = BackupIndex.verifyBackup(openReader(file), _ -> {});
                 PendingMessages messages = new PendingMessages();
@@ -112,6 +117,7 @@ class BackupFormatTest {
             } catch (CommandException exception) {
                 assertThat(exception.getError().code()).isEqualTo("INVALID_BACKUP");
             }
+            assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16 << 20);
         }
         assertThat(acceptedCount).isBetween(iterationCount / 100, iterationCount / 2);
     }

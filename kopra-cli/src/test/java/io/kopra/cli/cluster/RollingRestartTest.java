@@ -1,15 +1,12 @@
-package io.kopra.cli.upgrade;
+package io.kopra.cli.cluster;
 
 import static io.kopra.cli.backup.GatedIncrement.COUNT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
+import io.kopra.cli.Cli;
 import io.kopra.cli.backup.GatedIncrement;
-import io.kopra.cli.cluster.ClusterOptions;
-import io.kopra.cli.cluster.LocalCluster;
-import io.kopra.cli.cluster.LocalNode;
-import io.kopra.cli.cluster.OwnedCluster;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import java.nio.file.Files;
@@ -38,11 +35,7 @@ class RollingRestartTest {
 
     @Test
     void failsNoRequestAndLosesNoMessage(@TempDir Path directory) throws Exception {
-        ClusterOptions options = new ClusterOptions();
-        options.siteCount = 3;
-        options.nodeMemoryMib = 1024;
-        options.javaOptions = List.of("-XX:TieredStopAtLevel=1");
-        try (OwnedCluster owner = OwnedCluster.startCluster(directory, options);
+        try (OwnedCluster owner = OwnedCluster.startCluster(directory, TestClusters.createOptions(3));
                 Closer clients = Closer.create();
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             LocalCluster cluster = owner.getCluster();
@@ -71,6 +64,8 @@ class RollingRestartTest {
                 while (readCounter(client, RECEIVER_GROUP) < expectedCount) {
                     Thread.sleep(100);
                 }
+                Cli.createWithArguments("--config", cluster.getClientConfigFile())
+                        .waitUntil(status -> status.get("outbox_group_count").getAsLong() == 0, "status");
                 assertThat(readCounter(client, RECEIVER_GROUP)).isEqualTo(expectedCount);
             }
         }

@@ -1,4 +1,5 @@
 # Example Prometheus alert rules. They assume that nodes are scraped under the job name `kopra`.
+# docs/operations.md has the action for each.
 groups:
   - name: kopra
     rules:
@@ -72,6 +73,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A queued message on {{ $labels.instance }} is more than five minutes old."
+
+      - alert: KopraReplicasDiverged
+        expr: increase(kopra_diverged_groups_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found replicas of a group with different rows. Its log names the group."
 
       - alert: KopraCertificateExpires
         expr: kopra_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600

@@ -42,7 +42,7 @@ public final class RoundTrips {
             }
             microsByPair.put(matcher.group(1), Math.round(Double.parseDouble(matcher.group(2)) * 1e3));
         }
-        return new RoundTrips(siteNames, microsByPair, "--round-trips");
+        return new RoundTrips(siteNames, microsByPair, "--round-trips (a list, or `measured`)");
     }
 
     /** Takes the lowest round trip that a node of each site reports to each other site. */

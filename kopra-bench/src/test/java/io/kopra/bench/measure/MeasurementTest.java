@@ -43,7 +43,7 @@ class MeasurementTest {
     @Test
     void namesMissingRoundTrip() {
         assertThatThrownBy(() -> RoundTrips.parseList(SITES, "a-b=1"))
-                .hasMessage("--round-trips has no round trip for a-c");
+                .hasMessage("--round-trips (a list, or `measured`) has no round trip for a-c");
         assertThatThrownBy(() -> RoundTrips.parseList(SITES, "a-b")).hasMessageContaining("'a-b'");
     }
 

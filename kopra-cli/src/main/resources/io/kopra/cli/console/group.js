@@ -57,5 +57,6 @@ function createDetails(group) {
     ["Waiting requests", "number", (replica) => formatNumber(replica.waiting_request_count)],
     ["Outbox", "number", (replica) => formatNumber(replica.outbox_message_count)],
   ]);
-  return [createElement("dl", "", ...facts), ...problems, createElement("div", "scrollable", table)];
+  const note = createElement("p", "note", "A witness may stay behind while the full replicas answer promptly.");
+  return [createElement("dl", "", ...facts), ...problems, createElement("div", "scrollable", table), note];
 }

@@ -18,8 +18,8 @@ import java.util.random.RandomGenerator;
 
 /** One run of {@code kopra verify faults}. The seed chooses the round trips and the faults, but not their exact timing. */
 public final class Campaign {
-    private static final int MIN_GAP_MILLIS = 2_000;
-    private static final int MAX_GAP_MILLIS = 7_000;
+    private static final int MIN_GAP_MILLIS = 2_500;
+    private static final int MAX_GAP_MILLIS = 6_000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
     private final LocalCluster localCluster;
@@ -76,17 +76,19 @@ public final class Campaign {
         Deque<FaultKind> kinds = new ArrayDeque<>();
         long endNanos = history.getNowNanos() + duration.toNanos();
         try (Tasks faults = new Tasks()) {
+            RandomGenerator memberRandom = random.split();
+            faults.startTask(() -> memberFaults.injectFaults(memberRandom));
             Duration gap = drawGap(random);
             while (history.getNowNanos() < endNanos) {
                 // A fault whose targets are taken records nothing, and the next kind follows at once.
                 if (log.getTimeSinceLastFault().compareTo(gap) >= 0) {
                     if (kinds.isEmpty()) {
-                        kinds.addAll(TransientFaults.shuffleCopy(List.of(FaultKind.values()), random));
+                        kinds.addAll(TransientFaults.shuffleCopy(FaultKind.TRANSIENT_KINDS, random));
                     }
                     FaultKind kind = kinds.removeFirst();
                     RandomGenerator faultRandom = random.split();
-                    faults.startTask(() -> runFault(kind, transientFaults, memberFaults, faultRandom));
-                    Thread.sleep(RETRY_DELAY.multipliedBy(3));
+                    faults.startTask(() -> runFault(kind, transientFaults, faultRandom));
+                    Thread.sleep(RETRY_DELAY);
                     gap = drawGap(random);
                 }
                 Thread.sleep(RETRY_DELAY);
@@ -101,8 +103,7 @@ public final class Campaign {
         return Duration.ofMillis(random.nextInt(MIN_GAP_MILLIS, MAX_GAP_MILLIS));
     }
 
-    private static void runFault(
-            FaultKind kind, TransientFaults transientFaults, MemberFaults memberFaults, RandomGenerator random)
+    private static void runFault(FaultKind kind, TransientFaults transientFaults, RandomGenerator random)
             throws IOException, InterruptedException {
         switch (kind) {
             case KILL -> transientFaults.stopRandomNodes(kind, 1, random);
@@ -114,9 +115,8 @@ public final class Campaign {
             case ISOLATE_LEADER -> transientFaults.isolateLeader(random);
             case PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, FLAPPING_PARTITION ->
                 transientFaults.partitionSites(kind, random);
-            case WIPE_DISK -> memberFaults.wipeDisks(random);
-            case ROLL_BACK_DISK -> memberFaults.rollBackDisk(random);
-            case MEMBERSHIP_CHANGE -> memberFaults.changeMembership(random);
+            case WIPE_DISK, ROLL_BACK_DISK, MEMBERSHIP_CHANGE ->
+                throw new IllegalArgumentException(kind + " is not transient");
         }
     }
 }

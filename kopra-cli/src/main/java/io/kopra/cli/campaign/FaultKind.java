@@ -1,6 +1,9 @@
 package io.kopra.cli.campaign;
 
-/** The faults of a campaign. Each lasts up to a few seconds, and they overlap. */
+import com.google.common.collect.ImmutableList;
+import java.util.EnumSet;
+
+/** The faults of a campaign. The transient ones last up to a few seconds, and overlap all others. */
 enum FaultKind {
     /** SIGKILL of one node. */
     KILL,
@@ -27,5 +30,8 @@ enum FaultKind {
     /** Replaces a data directory with an earlier copy. */
     ROLL_BACK_DISK,
     /** Adds, drains or decommissions a node. */
-    MEMBERSHIP_CHANGE
+    MEMBERSHIP_CHANGE;
+
+    static final ImmutableList<FaultKind> TRANSIENT_KINDS =
+            ImmutableList.copyOf(EnumSet.range(KILL, FLAPPING_PARTITION));
 }

@@ -13,10 +13,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -28,11 +29,20 @@ final class MemberFaults {
     /** The time for a node's peers to record progress beyond a copy of its disk. */
     private static final Duration PROGRESS_DELAY = Duration.ofSeconds(2);
 
+    private static final int MAX_GAP_MILLIS = 10_000;
+
+    /** A membership change takes several times as long as the others. */
+    private static final List<FaultKind> KINDS = List.of(
+            FaultKind.WIPE_DISK,
+            FaultKind.WIPE_DISK,
+            FaultKind.ROLL_BACK_DISK,
+            FaultKind.ROLL_BACK_DISK,
+            FaultKind.MEMBERSHIP_CHANGE);
+
     private final FaultyCluster cluster;
     private final FaultLog log;
     private final MemberTracker members;
     private final String resizedSite;
-    private final Semaphore turn = new Semaphore(1);
     private boolean hasAddedNode;
 
     MemberFaults(FaultyCluster cluster, FaultLog log, MemberTracker members, String resizedSite) {
@@ -42,109 +52,122 @@ final class MemberFaults {
         this.resizedSite = resizedSite;
     }
 
-    private interface Action {
-        void runAction(View view) throws IOException, InterruptedException;
-    }
-
-    void wipeDisks(RandomGenerator random) throws IOException, InterruptedException {
-        runAndAwaitRepair(view -> {
-            List<LocalNode> nodes = cluster.claimNodes(
-                    drawMembers(view, random),
-                    1 + random.nextInt(cluster.getSites().size() / 2));
-            if (nodes.isEmpty()) {
+    /** Returns when the faults end. Half of the membership changes lose a disk of another site while shards move. */
+    void injectFaults(RandomGenerator random) throws IOException, InterruptedException {
+        Deque<FaultKind> kinds = new ArrayDeque<>();
+        while (log.sleepUnlessEnded(Duration.ofMillis(random.nextInt(MAX_GAP_MILLIS)))) {
+            if (kinds.isEmpty()) {
+                kinds.addAll(TransientFaults.shuffleCopy(KINDS, random));
+            }
+            View view = members.awaitView(members::isSettled);
+            if (view == null) {
                 return;
             }
-            cluster.stopNodes(nodes, false);
-            for (LocalNode node : nodes) {
-                members.expectRemoval(getMember(view, node));
-                deleteDirectory(getDataDirectory(node));
-            }
-            log.recordFault(FaultKind.WIPE_DISK, FaultyCluster.getNames(nodes));
-            log.holdFault(random);
-            cluster.startNodes(nodes, false);
-        });
-    }
-
-    /** Restores the copy only after every peer has seen past it, since otherwise a rollback may be undetectable. */
-    void rollBackDisk(RandomGenerator random) throws IOException, InterruptedException {
-        runAndAwaitRepair(view -> {
-            List<LocalNode> nodes = cluster.claimNodes(drawMembers(view, random), 1);
-            if (nodes.isEmpty()) {
-                return;
-            }
-            Member member = getMember(view, nodes.getFirst());
-            Path dataDirectory = getDataDirectory(nodes.getFirst());
-            Path copyDirectory = dataDirectory.resolveSibling("disk-copy");
-            // The copy of a paused node has the incarnation of the lost disk, so only its WAL shows the rollback.
-            boolean isPause = random.nextBoolean();
-            cluster.stopNodes(nodes, isPause);
-            log.recordFault(isPause ? FaultKind.PAUSE : FaultKind.KILL, member.getNodeName() + ", to copy its disk");
-            var _ = log.sleepUnlessEnded(Duration.ofMillis(200));
-            copyDirectory(dataDirectory, copyDirectory);
-            cluster.startNodes(nodes, isPause);
-            if (awaitProgress(member) && awaitClaim(nodes)) {
-                cluster.stopNodes(nodes, false);
-                members.expectRemoval(member);
-                deleteDirectory(dataDirectory);
-                Files.move(copyDirectory, dataDirectory);
-                log.recordFault(FaultKind.ROLL_BACK_DISK, member.getNodeName());
-                cluster.startNodes(nodes, false);
+            FaultKind kind = kinds.removeFirst();
+            if (kind == FaultKind.WIPE_DISK) {
+                wipeDisks(
+                        view,
+                        drawMembers(view, random),
+                        1 + random.nextInt(cluster.getSites().size() / 2),
+                        random);
+            } else if (kind == FaultKind.ROLL_BACK_DISK) {
+                rollBackDisk(view, random);
             } else {
-                deleteDirectory(copyDirectory);
+                changeMembership(view, random);
+                if (random.nextBoolean() && log.sleepUnlessEnded(Duration.ofMillis(random.nextInt(MAX_GAP_MILLIS)))) {
+                    wipeDisks(
+                            view,
+                            drawMembers(view, random).stream()
+                                    .filter(node -> !node.site().equals(resizedSite))
+                                    .toList(),
+                            1,
+                            random);
+                }
             }
-        });
-    }
-
-    void changeMembership(RandomGenerator random) throws IOException, InterruptedException {
-        runAndAwaitRepair(view -> {
-            if (!hasAddedNode) {
-                cluster.addNode(resizedSite);
-                hasAddedNode = true;
-            }
-            List<LocalNode> nodes = TransientFaults.shuffleCopy(
-                    cluster.getNodes().stream()
-                            .filter(node -> node.site().equals(resizedSite))
-                            .toList(),
-                    random);
-            LocalNode idleNode = nodes.stream()
-                    .filter(node -> findMember(view, node)
-                            .filter(member -> member.getState() == MemberState.ACTIVE)
-                            .isEmpty())
-                    .findFirst()
-                    .orElse(null);
-            MembershipChange.Builder change = MembershipChange.newBuilder();
-            LocalNode node = idleNode == null ? nodes.getFirst() : idleNode;
-            if (idleNode != null) {
-                change.setAdd(Member.newBuilder()
-                        .setNodeName(node.name())
-                        .setSite(cluster.getSites().indexOf(resizedSite))
-                        .setAddress(cluster.getLocalCluster().getAddress(node)));
-            } else if (random.nextBoolean()) {
-                change.setDrain(node.name());
-            } else {
-                members.expectRemoval(getMember(view, node));
-                change.setDecommission(node.name());
-            }
-            if (commitChange(change)) {
-                log.recordFault(
-                        FaultKind.MEMBERSHIP_CHANGE,
-                        change.getKindCase().name().toLowerCase(Locale.ROOT) + " " + node.name());
-            }
-        });
-    }
-
-    private void runAndAwaitRepair(Action action) throws IOException, InterruptedException {
-        if (!turn.tryAcquire()) {
-            return;
-        }
-        View view = members.awaitView(members::isSettled);
-        if (view != null) {
-            action.runAction(view);
             if (members.awaitView(members::isSettled) != null) {
                 log.reportProgress("every shard is at its voters");
             }
         }
-        turn.release();
+    }
+
+    private void wipeDisks(View view, List<LocalNode> candidates, int maxCount, RandomGenerator random)
+            throws IOException, InterruptedException {
+        List<LocalNode> nodes = cluster.claimNodes(candidates, maxCount);
+        if (nodes.isEmpty()) {
+            return;
+        }
+        cluster.stopNodes(nodes, false);
+        for (LocalNode node : nodes) {
+            members.expectRemoval(getMember(view, node));
+            deleteDirectory(getDataDirectory(node));
+        }
+        log.recordFault(FaultKind.WIPE_DISK, FaultyCluster.getNames(nodes));
+        log.holdFault(random);
+        cluster.startNodes(nodes, false);
+    }
+
+    /** Restores the copy only after every peer has seen past it, since otherwise a rollback may be undetectable. */
+    private void rollBackDisk(View view, RandomGenerator random) throws IOException, InterruptedException {
+        List<LocalNode> nodes = cluster.claimNodes(drawMembers(view, random), 1);
+        if (nodes.isEmpty()) {
+            return;
+        }
+        Member member = getMember(view, nodes.getFirst());
+        Path dataDirectory = getDataDirectory(nodes.getFirst());
+        Path copyDirectory = dataDirectory.resolveSibling("disk-copy");
+        // The copy of a paused node has the incarnation of the lost disk, so only its WAL shows the rollback.
+        boolean isPause = random.nextBoolean();
+        cluster.stopNodes(nodes, isPause);
+        log.recordFault(isPause ? FaultKind.PAUSE : FaultKind.KILL, member.getNodeName() + ", to copy its disk");
+        var _ = log.sleepUnlessEnded(Duration.ofMillis(200));
+        copyDirectory(dataDirectory, copyDirectory);
+        cluster.startNodes(nodes, isPause);
+        if (awaitProgress(member) && awaitClaim(nodes)) {
+            cluster.stopNodes(nodes, false);
+            members.expectRemoval(member);
+            deleteDirectory(dataDirectory);
+            Files.move(copyDirectory, dataDirectory);
+            log.recordFault(FaultKind.ROLL_BACK_DISK, member.getNodeName());
+            cluster.startNodes(nodes, false);
+        } else {
+            deleteDirectory(copyDirectory);
+        }
+    }
+
+    private void changeMembership(View view, RandomGenerator random) throws IOException, InterruptedException {
+        if (!hasAddedNode) {
+            cluster.addNode(resizedSite);
+            hasAddedNode = true;
+        }
+        List<LocalNode> nodes = TransientFaults.shuffleCopy(
+                cluster.getNodes().stream()
+                        .filter(node -> node.site().equals(resizedSite))
+                        .toList(),
+                random);
+        LocalNode idleNode = nodes.stream()
+                .filter(node -> findMember(view, node)
+                        .filter(member -> member.getState() == MemberState.ACTIVE)
+                        .isEmpty())
+                .findFirst()
+                .orElse(null);
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        LocalNode node = idleNode == null ? nodes.getFirst() : idleNode;
+        if (idleNode != null) {
+            change.setAdd(Member.newBuilder()
+                    .setNodeName(node.name())
+                    .setSite(cluster.getSites().indexOf(resizedSite))
+                    .setAddress(cluster.getLocalCluster().getAddress(node)));
+        } else if (random.nextBoolean()) {
+            change.setDrain(node.name());
+        } else {
+            members.expectRemoval(getMember(view, node));
+            change.setDecommission(node.name());
+        }
+        if (commitChange(change)) {
+            log.recordFault(
+                    FaultKind.MEMBERSHIP_CHANGE,
+                    change.getKindCase().name().toLowerCase(Locale.ROOT) + " " + node.name());
+        }
     }
 
     /** Repeats the change while other faults make it fail or be refused. Returns false if the faults end first. */

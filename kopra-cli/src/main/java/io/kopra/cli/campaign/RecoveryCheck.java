@@ -62,7 +62,7 @@ record RecoveryCheck(FaultyCluster cluster, FaultLog log, MemberTracker members,
         return null;
     }
 
-    /** Every voter must have committed its whole log, and the full sites must hold the same rows. */
+    /** Every voter must have committed its whole log and know the full sites, which must hold the same, latest rows. */
     private @Nullable String findProblem(ShardMap shardMap, String groupId) {
         List<Integer> voterIds = shardMap.getShards(Shards.computeShard(groupId, shardMap.getShardsCount()))
                 .getMemberIdsList();
@@ -89,9 +89,17 @@ record RecoveryCheck(FaultyCluster cluster, FaultLog log, MemberTracker members,
                         replicasBySite,
                         entry -> entry.getValue().getFullSitesList().contains(entry.getKey()))
                 .values();
-        boolean isResolved =
-                replicasBySite.values().stream().allMatch(replica -> replica.getCommitPosition() == lastPosition)
-                        && fullReplicas.stream().allMatch(ReplicaStatus::getHasRows);
+        boolean isResolved = replicasBySite.values().stream()
+                        .allMatch(replica -> replica.getCommitPosition() == replica.getLastPosition()
+                                && replica.getMarkedPosition() == 0)
+                && replicasBySite.values().stream()
+                                .map(ReplicaStatus::getFullSitesList)
+                                .distinct()
+                                .count()
+                        == 1
+                && (lastPosition == 0 || fullReplicas.size() > voters.size() / 2)
+                && fullReplicas.stream()
+                        .allMatch(replica -> replica.getHasRows() && replica.getCommitPosition() == lastPosition);
         boolean hasEqualRows =
                 fullReplicas.stream().map(ReplicaStatus::getChecksum).distinct().count() <= 1;
         if (isResolved && hasEqualRows) {

@@ -36,7 +36,7 @@ public final class LeaseHolder {
 
     /** Returns whether this node holds usable grants from a majority of {@code voters}, itself included. */
     public boolean hasMajorityGrant(VoterSet voters) {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = getLeaseNanos();
         int grantingSites = voters.selectSites(peer -> {
             Grantor grantor = getGrantor(peer);
             return nowNanos < grantor.usableUntilNanos && grantor.shardMapVersion >= voters.getEpoch();
@@ -45,7 +45,11 @@ public final class LeaseHolder {
     }
 
     public boolean hasGrant(Peer peer) {
-        return context.getNowNanos() < getGrantor(peer).usableUntilNanos;
+        return getLeaseNanos() < getGrantor(peer).usableUntilNanos;
+    }
+
+    private long getLeaseNanos() {
+        return context.runtime().environment().clock().getLeaseNanos();
     }
 
     /** Called once per tick. */
@@ -68,7 +72,7 @@ public final class LeaseHolder {
         long nowNanos = context.getNowNanos();
         grantor.nextRequestNanos = nowNanos + context.getIntervals().getRetryNanos();
         LeaseRequest.Builder request = LeaseRequest.newBuilder()
-                .setSentNanos(nowNanos)
+                .setSentNanos(getLeaseNanos())
                 .setDurableCursor(peerRecords.getDurableCursor(peer.getMemberId()))
                 .setCursor(grantor.cursor)
                 .setReaderCursor(grantor.readerCursor)

@@ -219,7 +219,9 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private void finishOperation(Operation operation) {
         changeInFlightTotals(operation, -1);
         Response response = operation.retryState.getResponse();
-        if (!response.hasError()) {
+        // A watch that times out repeats the caller's position, which the group may not have reached.
+        boolean isEchoed = operation.getRequest().hasWatch() && response.getChangesCount() == 0;
+        if (!response.hasError() && !isEchoed) {
             positions.recordPosition(operation.getRequest().getGroupId(), response.getPosition());
         }
         operation.completion.complete(operation.retryState);

@@ -69,6 +69,10 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
         try {
             value = function.apply(transaction);
             writes = transaction.getWrites();
+            if (!transaction.hasWrites()) {
+                // The outcome needs a position, and the read that fetches it can fail like any other.
+                reader.getPosition();
+            }
         } catch (RuntimeException exception) {
             if (reader.getFailure() == null) {
                 if (exception instanceof KopraException failure && isInvalidInput(failure.getCode())) {

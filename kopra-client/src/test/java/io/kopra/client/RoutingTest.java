@@ -9,7 +9,9 @@ import io.kopra.api.Mutations;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.CommitOutcome.Refused;
@@ -121,6 +123,27 @@ class RoutingTest extends FakeClusterFixture {
         Request request = nodes.get(1).requests.remove();
         assertThat(request.getRead().getConsistency()).isEqualTo(Consistency.AT_LEAST);
         assertThat(request.getRead().getPosition()).isEqualTo(1);
+    }
+
+    @Test
+    void snapshotReadDoesNotRequireThePositionThatAnIdleWatchRepeats() {
+        home.handler = request -> Response.newBuilder()
+                .setPosition(request.getWatch().getAfterPosition())
+                .build();
+        client.pollChanges(GROUP, 1_000, TIMEOUT);
+        home.requests.clear();
+        client.executeRead(
+                GROUP,
+                ReadRequest.newBuilder().setConsistency(Consistency.SNAPSHOT).build(),
+                TIMEOUT);
+        assertThat(home.requests.remove().getRead().getConsistency()).isEqualTo(Consistency.SNAPSHOT);
+    }
+
+    @Test
+    void refusesEmptyTransactionWhosePositionCannotBeRead() {
+        setHandlers(request -> createError(ErrorCode.NO_MAJORITY));
+        assertThat(client.runTransaction(GROUP, SHORT_TIMEOUT, transaction -> {}))
+                .isInstanceOf(Refused.class);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.kopra.client;
 import io.kopra.api.KopraException;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
@@ -62,7 +63,10 @@ public final class RetryState {
             case PERMISSION_DENIED -> finish(newResponse);
             case NO_MAJORITY -> retry(newResponse, 2, Step.TRY_NEXT_NODE);
             case UNAVAILABLE -> retry(newResponse, 1, Step.TRY_NEXT_NODE);
-            case OVERLOADED, DISK_FULL -> retry(newResponse, 2, Step.BACK_OFF);
+            case OVERLOADED, DISK_FULL -> {
+                adoptPin(newResponse.getPinId());
+                yield retry(newResponse, 2, Step.BACK_OFF);
+            }
             case PROCEDURE_TIMEOUT -> hasUndecidedCopy ? retry(newResponse, 2, Step.BACK_OFF) : finish(newResponse);
             // Sites retain different amounts of log, but a pin exists on one node only.
             case POSITION_TOO_OLD ->
@@ -129,6 +133,18 @@ public final class RetryState {
             responseRank = rank;
         }
         return step;
+    }
+
+    /** A dropped response names the pin that its read created. The next copy reads that pin instead of adding one. */
+    private void adoptPin(long pinId) {
+        if (pinId != 0) {
+            Request.Builder builder = request.toBuilder();
+            builder.getReadBuilder()
+                    .setConsistency(Consistency.PINNED)
+                    .setPinId(pinId)
+                    .clearCreatesPin();
+            request = builder.build();
+        }
     }
 
     private void markCopyUndecided() {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.client.CommitOutcome.Refused;
 import io.kopra.client.CommitOutcome.Unknown;
@@ -61,6 +63,22 @@ class RetryStateTest {
         assertThat(named.getRequest().getCommit().getIsResend()).isTrue();
         named.handleResponse(RetryState.createErrorResponse(ErrorCode.NO_MAJORITY, ""));
         assertThat(named.getOutcome()).isInstanceOf(Unknown.class);
+    }
+
+    @Test
+    void readsThePinOfADroppedResponseInsteadOfCreatingAnother() {
+        RetryState read = new RetryState(
+                Requests.createRead(
+                        "group", ReadRequest.newBuilder().setCreatesPin(true).build()),
+                TransactionId::generateId);
+        read.handleResponse(RetryState.createErrorResponse(ErrorCode.OVERLOADED, "").toBuilder()
+                .setPinId(9)
+                .build());
+        assertThat(read.getRequest().getRead())
+                .isEqualTo(ReadRequest.newBuilder()
+                        .setConsistency(Consistency.PINNED)
+                        .setPinId(9)
+                        .build());
     }
 
     private static RetryState createState(CommitRequest.Builder commit) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Pins {
     private static final int MAX_PINS = 4096;
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
+    private static final int SMALL_EFFECTS_BYTES = 64 << 10;
     private static final int SITE_BITS = 3;
 
     /** A group's rows at one position. */
@@ -54,8 +55,13 @@ final class Pins {
     private final NodeContext context;
     private final Map<Long, Pin> pins = new LinkedHashMap<>();
 
-    Pins(NodeContext context) {
+    private final long maxEffectsBytes;
+    private long effectsBytes;
+
+    /** {@code maxEffectsBytes} bounds the effects that pins keep on the heap because their snapshots lack them. */
+    Pins(NodeContext context, long maxEffectsBytes) {
         this.context = context;
+        this.maxEffectsBytes = maxEffectsBytes;
     }
 
     /** Returns the site whose node holds the pin. */
@@ -63,8 +69,16 @@ final class Pins {
         return (int) (pinId & ((1 << SITE_BITS) - 1));
     }
 
-    boolean isFull() {
-        return pins.size() >= MAX_PINS;
+    /** A replica's effects reach the store within milliseconds, so a read that they fail succeeds when it is repeated. */
+    boolean hasRoomFor(Replica replica) {
+        long addedBytes = countBytes(replica.copyUnwrittenEffects());
+        // One large transaction must not use up the room for the groups that always have small unwritten effects.
+        long maxBytes = addedBytes <= SMALL_EFFECTS_BYTES ? maxEffectsBytes : maxEffectsBytes / 2;
+        return pins.size() < MAX_PINS && (addedBytes == 0 || effectsBytes + addedBytes <= maxBytes);
+    }
+
+    private static long countBytes(List<ByteString> effects) {
+        return effects.stream().mapToLong(ByteString::size).sum();
     }
 
     /** Pins the replica's commit position, and returns the pin's id. */
@@ -73,6 +87,7 @@ final class Pins {
         Pin pin = new Pin(replica, context.runtime().environment().storage().acquireSnapshot());
         pin.expiryNanos = context.getNowNanos() + IDLE_TIMEOUT_NANOS;
         pins.put(pinId, pin);
+        effectsBytes += countBytes(pin.unwrittenEffects);
         return pinId;
     }
 
@@ -95,6 +110,7 @@ final class Pins {
     void releasePin(long pinId) {
         Pin pin = pins.remove(pinId);
         if (pin != null) {
+            effectsBytes -= countBytes(pin.unwrittenEffects);
             pin.releaseReference();
         }
     }

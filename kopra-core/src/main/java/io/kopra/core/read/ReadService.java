@@ -31,6 +31,7 @@ public final class ReadService {
     private final Repairer repairer;
     private final ReaderPromotion promotion;
     private final Pins pins;
+    private final ResultBudget resultBudget;
 
     public ReadService(
             NodeContext context,
@@ -45,7 +46,9 @@ public final class ReadService {
         this.forwarder = forwarder;
         this.repairer = repairer;
         this.promotion = promotion;
-        pins = new Pins(context);
+        long maxBytes = context.runtime().settings().capacity().maxBufferedBytes() / 2;
+        pins = new Pins(context, maxBytes);
+        resultBudget = new ResultBudget(maxBytes);
     }
 
     public void serveRead(Replica replica, VoterSet voters, PendingCall call) {
@@ -100,7 +103,7 @@ public final class ReadService {
         ReadRequest read = call.getRequest().getRead();
         long position = replica.getCommitPosition();
         Response.Builder response = Response.newBuilder().setPosition(position);
-        RequestError error = checkRead(read, position);
+        RequestError error = checkRead(read, replica);
         if (error != null) {
             call.respond(response.setError(error).build());
             return;
@@ -111,12 +114,13 @@ public final class ReadService {
         if (read.getQueriesCount() == 0) {
             call.respond(response.build());
         } else {
-            GroupState state = replica.getState();
-            context.replicas().queryRows(replica, rows -> executeQueries(read, state, rows, response), call::respond);
+            RowQuery query = new RowQuery(call, replica.getState(), response);
+            context.replicas().queryRows(replica, query::executeQueries, query::sendResponse);
         }
     }
 
-    private @Nullable RequestError checkRead(ReadRequest read, long position) {
+    private @Nullable RequestError checkRead(ReadRequest read, Replica replica) {
+        long position = replica.getCommitPosition();
         if (read.getConsistency() == Consistency.EXACT && position != read.getPosition()) {
             return KopraException.createError(
                     ErrorCode.STALE_POSITION,
@@ -128,7 +132,7 @@ public final class ReadService {
                     "Position %s is beyond the group's latest, %d"
                             .formatted(Long.toUnsignedString(read.getPosition()), position));
         }
-        if (read.getCreatesPin() && pins.isFull()) {
+        if (read.getCreatesPin() && !pins.hasRoomFor(replica)) {
             return KopraException.createError(ErrorCode.OVERLOADED, "The node holds too many read-only transactions");
         }
         return null;
@@ -141,7 +145,8 @@ public final class ReadService {
         if (pin != null) {
             Response.Builder response =
                     Response.newBuilder().setPosition(pin.position).setPinId(read.getPinId());
-            pins.queryPin(pin, rows -> executeQueries(read, pin.state, rows, response), call::respond);
+            RowQuery query = new RowQuery(call, pin.state, response);
+            pins.queryPin(pin, query::executeQueries, query::sendResponse);
             if (read.getReleasesPin()) {
                 pins.releasePin(read.getPinId());
             }
@@ -159,13 +164,40 @@ public final class ReadService {
         }
     }
 
-    private static Response executeQueries(
-            ReadRequest read, GroupState state, RowReader rows, Response.Builder response) {
-        try {
-            return response.addAllResults(QueryExecutor.executeQueries(read.getQueriesList(), state, rows))
-                    .build();
-        } catch (KopraException e) {
-            return response.setError(e.getError()).build();
+    /** The queries of one read, which run on a worker. */
+    private final class RowQuery {
+        private final PendingCall call;
+        private final GroupState state;
+        private final Response.Builder response;
+        private final ResultBudget.Reservation reservation = resultBudget.createReservation();
+
+        RowQuery(PendingCall call, GroupState state, Response.Builder response) {
+            this.call = call;
+            this.state = state;
+            this.response = response;
+        }
+
+        Response executeQueries(RowReader rows) {
+            try {
+                reservation.checkRoom();
+                return response.addAllResults(QueryExecutor.executeQueries(
+                                call.getRequest().getRead().getQueriesList(), state, rows, reservation::reserveBytes))
+                        .build();
+            } catch (KopraException e) {
+                return response.setError(e.getError()).build();
+            }
+        }
+
+        void sendResponse(Response result) {
+            reservation.releaseBytes();
+            ReadRequest read = call.getRequest().getRead();
+            if (read.getCreatesPin() && read.getPinId() == 0 && (result.hasError() || call.isDone())) {
+                // The client does not use the pin of a failed read, so it would never release it.
+                pins.releasePin(result.getPinId());
+                call.respond(result.toBuilder().clearPinId().build());
+            } else {
+                call.respond(result);
+            }
         }
     }
 

@@ -14,13 +14,19 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Executes the validated queries of a read request. It may run on any thread. */
 public final class QueryExecutor {
     private QueryExecutor() {}
 
-    /** Throws {@link io.kopra.api.KopraException} if several results together exceed {@link Limits#MAX_READ_BYTES}. */
-    public static List<QueryResult> executeQueries(List<Query> queries, GroupState state, RowReader allRowSpaces) {
+    /**
+     * Throws {@link io.kopra.api.KopraException} if several results together exceed {@link Limits#MAX_READ_BYTES}.
+     *
+     * @param onResultBytes receives the size of the results so far after each query, and may throw to end the read
+     */
+    public static List<QueryResult> executeQueries(
+            List<Query> queries, GroupState state, RowReader allRowSpaces, LongConsumer onResultBytes) {
         RowReader userRows = new RowSpaceReader(RowSpace.getUserSpace(state), allRowSpaces);
         List<QueryResult> results = new ArrayList<>(queries.size());
         long encodedBytes = 0;
@@ -35,9 +41,10 @@ public final class QueryExecutor {
                 case KIND_NOT_SET -> throw new IllegalArgumentException("query has no kind");
             };
             results.add(result);
+            encodedBytes += result.hasValue() ? result.getValue().size() : result.getSerializedSize();
+            onResultBytes.accept(encodedBytes);
             // One page is always returned, so that a dead letter of the largest size can be read.
             if (queries.size() > 1) {
-                encodedBytes += result.hasValue() ? result.getValue().size() : result.getSerializedSize();
                 Limits.checkLimit("Read result size in bytes", encodedBytes, Limits.MAX_READ_BYTES);
             }
         }

@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The waiting watches of a node. They are keyed by group id and refer to no replica, so a watched group may leave the
@@ -19,6 +21,8 @@ public final class WatchRegistry {
     /** Where a replica's committed log ends: its commit position, and that entry's offset in the history. */
     public record LogEnd(long position, long historyOffset) {}
 
+    private record HistoryRange(String groupId, long afterPosition, LogEnd logEnd) {}
+
     private final ChangeHistory history;
     private final int maxWatchCount;
     /** The head of each group's doubly linked list. */
@@ -27,6 +31,11 @@ public final class WatchRegistry {
     private final TreeSet<Watch> watchesByDeadline = new TreeSet<>(Watch.DEADLINE_ORDER);
     private final ArrayDeque<Watch> answeredWatches = new ArrayDeque<>();
     private long nextWatchId;
+
+    /** The watchers of one group tend to ask for the same entries, and copying a large one for each stalls the loop. */
+    private @Nullable HistoryRange lastReadRange;
+
+    private List<CommittedEntry> lastReadEntries = List.of();
 
     public WatchRegistry(ChangeHistory history, int maxWatchCount) {
         this.history = history;
@@ -109,12 +118,21 @@ public final class WatchRegistry {
 
     private void readHistory(Watch watch, LogEnd logEnd) {
         long position = watch.getPosition();
-        List<ByteString> effectsList = history.readEffects(
-                watch.getGroupId(), logEnd.position(), logEnd.historyOffset(), position, Watch.MAX_RESPONSE_BYTES);
-        for (ByteString effects : effectsList) {
-            watch.addEntry(CommittedEntry.decodeEntry(++position, effects));
+        HistoryRange range = new HistoryRange(watch.getGroupId(), position, logEnd);
+        if (!range.equals(lastReadRange)) {
+            lastReadRange = range;
+            lastReadEntries = new ArrayList<>();
+            for (ByteString effects : history.readEffects(
+                    watch.getGroupId(),
+                    logEnd.position(),
+                    logEnd.historyOffset(),
+                    position,
+                    Watch.MAX_RESPONSE_BYTES)) {
+                lastReadEntries.add(CommittedEntry.decodeEntry(++position, effects));
+            }
         }
-        if (effectsList.isEmpty()) {
+        lastReadEntries.forEach(watch::addEntry);
+        if (lastReadEntries.isEmpty()) {
             watch.reportGap();
         }
     }

@@ -143,9 +143,10 @@ class EvaluatorTest {
         TestGroup group = new TestGroup();
         group.submitCall(createCall(createPut("key", "x".repeat(Limits.MAX_VALUE_BYTES))));
         Query query = Query.newBuilder().setGet(KEY.bytes()).build();
-        assertThat(QueryExecutor.executeQueries(Collections.nCopies(16, query), group.state, group))
+        assertThat(QueryExecutor.executeQueries(Collections.nCopies(16, query), group.state, group, _ -> {}))
                 .hasSize(16);
-        assertThatThrownBy(() -> QueryExecutor.executeQueries(Collections.nCopies(17, query), group.state, group))
+        assertThatThrownBy(
+                        () -> QueryExecutor.executeQueries(Collections.nCopies(17, query), group.state, group, _ -> {}))
                 .hasMessageContaining("LIMIT_EXCEEDED");
     }
 

@@ -91,7 +91,8 @@ public final class TestGroup implements RowReader {
     }
 
     public QueryResult executeQuery(Query.Builder query) {
-        return QueryExecutor.executeQueries(List.of(query.build()), state, this).getFirst();
+        return QueryExecutor.executeQueries(List.of(query.build()), state, this, _ -> {})
+                .getFirst();
     }
 
     /** Returns the user rows as {@code key=value}. */

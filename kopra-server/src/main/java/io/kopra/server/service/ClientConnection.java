@@ -9,13 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts the response bytes that wait for one connection's client to read them. Only the connection's I/O thread calls
- * its methods, except {@link #runOnIoThread}.
+ * Counts the response bytes that wait for one connection's client to read them. Thread-safe.
  */
 final class ClientConnection {
     static final long MAX_UNSENT_BYTES = 32 << 20;
 
-    /** Above this, over all connections, only those whose client keeps up get large responses. */
+    /** Over all connections. The second half is for those whose client keeps up. */
     private static final long MAX_TOTAL_UNSENT_BYTES = 128 << 20;
 
     private static final long KEEPING_UP_BYTES = 256 << 10;
@@ -23,7 +22,7 @@ final class ClientConnection {
 
     private final Executor ioThread;
     private final AtomicLong totalUnsentBytes;
-    private long unsentBytes;
+    private final AtomicLong unsentBytes = new AtomicLong();
 
     private ClientConnection(Executor ioThread, AtomicLong totalUnsentBytes) {
         this.ioThread = ioThread;
@@ -50,13 +49,17 @@ final class ClientConnection {
         ioThread.execute(task);
     }
 
-    boolean hasRoom() {
-        return unsentBytes < KEEPING_UP_BYTES
-                || (unsentBytes < MAX_UNSENT_BYTES && totalUnsentBytes.get() < MAX_TOTAL_UNSENT_BYTES);
+    boolean hasRoomFor(int responseBytes) {
+        long ownBytes = unsentBytes.get();
+        long totalBytes = totalUnsentBytes.get();
+        if (ownBytes < KEEPING_UP_BYTES) {
+            return responseBytes < KEEPING_UP_BYTES || totalBytes < MAX_TOTAL_UNSENT_BYTES;
+        }
+        return ownBytes < MAX_UNSENT_BYTES && totalBytes < MAX_TOTAL_UNSENT_BYTES / 2;
     }
 
     void addUnsentBytes(long byteCount) {
-        unsentBytes += byteCount;
+        unsentBytes.addAndGet(byteCount);
         totalUnsentBytes.addAndGet(byteCount);
     }
 }

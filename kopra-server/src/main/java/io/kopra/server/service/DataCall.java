@@ -20,6 +20,9 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
     /** A response up to this size is no larger than the error that would replace it. */
     private static final int SMALL_RESPONSE_BYTES = 256;
 
+    /** A response up to this size counts only once it has reached the I/O thread, which saves a task. */
+    private static final int UNCOUNTED_HANDOVER_BYTES = 8 << 10;
+
     final ServerCall<InputStream, R> call;
     final EventLoop loop;
     final ClientConnection connection;
@@ -51,7 +54,8 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
 
     /** {@code onResponse} runs on the event loop. */
     final RequestQueue.Submission createSubmission(Consumer<Response> onResponse) {
-        return requests.createSubmission(AccessControl.getIdentity(call), onResponse);
+        return requests.createSubmission(
+                AccessControl.getIdentity(call), response -> admitResponse(response, onResponse));
     }
 
     /** Called on the event loop. */
@@ -68,21 +72,35 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
         return isClosed;
     }
 
-    /** Counts {@code response} as unsent, after replacing it with an error if it is large and there is no room. */
-    final Response reserveResponse(Response response) {
-        Response reserved = response;
-        if (response.getSerializedSize() > SMALL_RESPONSE_BYTES && !response.hasError() && !connection.hasRoom()) {
+    /**
+     * Passes {@code response} on, or an error if it is large and there is no room. This runs on the event loop, which
+     * can produce responses faster than the I/O thread takes them.
+     */
+    private void admitResponse(Response response, Consumer<Response> onResponse) {
+        int byteCount = response.getSerializedSize();
+        if (byteCount > SMALL_RESPONSE_BYTES && !response.hasError() && !connection.hasRoomFor(byteCount)) {
             // Only a commit has a result, and it has taken effect. A resend returns the result again.
             ErrorCode code = response.getResult().isEmpty() ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN;
-            reserved = Response.newBuilder()
+            onResponse.accept(Response.newBuilder()
                     .setRequestId(response.getRequestId())
+                    .setPinId(response.getPinId())
                     .setError(KopraException.createError(
                             code, "The response was dropped because the client has not read the previous ones"))
-                    .build();
+                    .build());
+            return;
         }
-        unsentBytes += reserved.getSerializedSize();
-        connection.addUnsentBytes(reserved.getSerializedSize());
-        return reserved;
+        onResponse.accept(response);
+        if (byteCount > UNCOUNTED_HANDOVER_BYTES) {
+            connection.addUnsentBytes(byteCount);
+            runOnIoThreadAfterIteration(() -> connection.addUnsentBytes(-byteCount));
+        }
+    }
+
+    /** Counts {@code response} as unsent until {@link #releaseUnsentBytes}, and returns it. */
+    final Response reserveResponse(Response response) {
+        unsentBytes += response.getSerializedSize();
+        connection.addUnsentBytes(response.getSerializedSize());
+        return response;
     }
 
     final void releaseUnsentBytes() {

@@ -1,0 +1,103 @@
+package io.kopra.cli.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Writes;
+import io.kopra.cli.cluster.ClusterOptions;
+import io.kopra.cli.cluster.OwnedCluster;
+import io.kopra.client.KopraClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test asks one node with a 460 MiB heap to hold over 800 MiB. The node may refuse, and must keep running. */
+class LargeReadsTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int VALUE_COUNT = 12;
+    private static final ByteString VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+
+    private static OwnedCluster owner;
+    private static KopraClient client;
+
+    @BeforeAll
+    static void startNode(@TempDir Path directory) throws Exception {
+        ClusterOptions options = new ClusterOptions();
+        options.siteCount = 1;
+        options.nodeMemoryMib = 1024;
+        owner = OwnedCluster.startCluster(directory, options);
+        client = new KopraClient(owner.getCluster().loadClientConfig("a"));
+    }
+
+    @AfterAll
+    static void stopNode() throws IOException {
+        client.close();
+        owner.close();
+    }
+
+    @Test
+    void survivesConcurrentLargeReads() {
+        writeValues("reads");
+        ReadRequest read = createRead(VALUE_COUNT).build();
+        awaitCalls(() -> client.getAsyncClient().executeRead("reads", read, Duration.ofSeconds(1)));
+        assertThat(client.executeRead("reads", read, TIMEOUT).getResultsCount()).isEqualTo(VALUE_COUNT);
+    }
+
+    @Test
+    void survivesConcurrentWatchesOfLargeChange() {
+        writeValues("watches");
+        awaitCalls(() -> client.getAsyncClient().pollChanges("watches", 0, Duration.ofSeconds(1)));
+        assertThat(client.pollChanges("watches", 0, TIMEOUT).getChanges(0).getMutationsCount())
+                .isEqualTo(VALUE_COUNT);
+    }
+
+    @Test
+    void survivesReadOnlyTransactionsThatStartAfterLargeWrites() {
+        for (int count = 0; count < 70; count++) {
+            long position = writeValues("pins");
+            Response response =
+                    client.executeRead("pins", createRead(0).setCreatesPin(true).build(), TIMEOUT);
+            assertThat(response.getPosition()).isEqualTo(position);
+        }
+    }
+
+    private static long writeValues(String groupId) {
+        Writes.Builder writes = Writes.newBuilder();
+        IntStream.range(0, VALUE_COUNT)
+                .forEach(index -> writes.addMutations(
+                        Mutations.createPut(Key.fromElements(index).bytes(), VALUE)));
+        return client.commitWrites(groupId, writes.build(), TIMEOUT)
+                .requireCommitted()
+                .position();
+    }
+
+    private static ReadRequest.Builder createRead(int valueCount) {
+        ReadRequest.Builder read = ReadRequest.newBuilder();
+        IntStream.range(0, valueCount)
+                .forEach(index -> read.addQueries(
+                        Query.newBuilder().setGet(Key.fromElements(index).bytes())));
+        return read;
+    }
+
+    private static void awaitCalls(Supplier<CompletableFuture<Response>> call) {
+        Stream.generate(call)
+                .limit(500)
+                .map(response -> response.handle((_, _) -> true))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+}

@@ -22,23 +22,31 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.ShardMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls single nodes by address. Each call is one attempt, whose future fails with {@link KopraException}. Thread-safe;
- * futures complete on the client's event loop, so callbacks must not block.
+ * futures complete on the client's event loops, so callbacks must not block.
  */
 public final class AdminClient implements AutoCloseable {
     /** The answer of one node: exactly one of {@code value} and {@code failure} is null. */
     public record NodeResult<T>(
             Member member, @Nullable T value, @Nullable String failure) {}
+
+    /** A call's timeout must measure its node, and not the TLS handshakes that are queued before it in this process. */
+    private static final int MAX_CONCURRENT_CALLS = 256;
+
+    private static final int MAX_THREADS = 8;
+    private static final int FIRST_SEEDS_PER_SITE = 2;
 
     private final ClientConfig config;
     private final ChannelFactory channelFactory;
@@ -46,14 +54,34 @@ public final class AdminClient implements AutoCloseable {
 
     public AdminClient(ClientConfig config) {
         this.config = config;
-        this.channelFactory = new ChannelFactory(config, "kopra-admin");
+        this.channelFactory = new ChannelFactory(
+                config, "kopra-admin", Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS));
     }
 
-    /** Asks all seeds at once, and returns the first answer. A node that is cut off may have an old version. */
+    /**
+     * Asks a few seeds of each site, or all if those fail, and returns the first answer. A node that is cut off may have
+     * an old version.
+     */
     public CompletableFuture<ShardMap> fetchShardMap(Duration timeout) {
+        List<String> firstSeeds = listSeeds(FIRST_SEEDS_PER_SITE);
+        List<String> allSeeds = listSeeds(Integer.MAX_VALUE);
+        if (firstSeeds.size() == allSeeds.size()) {
+            return fetchFirstShardMap(allSeeds, timeout);
+        }
+        Duration halfTimeout = timeout.dividedBy(2);
+        return fetchFirstShardMap(firstSeeds, halfTimeout)
+                .exceptionallyCompose(failure -> fetchFirstShardMap(allSeeds, halfTimeout));
+    }
+
+    private List<String> listSeeds(int maxPerSite) {
+        return config.seeds().values().stream()
+                .flatMap(seeds -> seeds.stream().limit(maxPerSite))
+                .toList();
+    }
+
+    private CompletableFuture<ShardMap> fetchFirstShardMap(List<String> addresses, Duration timeout) {
         CompletableFuture<ShardMap> firstAnswer = new CompletableFuture<>();
-        CompletableFuture<?>[] calls = config.seeds().values().stream()
-                .flatMap(List::stream)
+        CompletableFuture<?>[] calls = addresses.stream()
                 .map(address -> fetchShardMap(address, timeout).thenAccept(firstAnswer::complete))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.allOf(calls).exceptionally(failure -> {
@@ -92,15 +120,20 @@ public final class AdminClient implements AutoCloseable {
 
     /** Starts {@code call} with the address of each member, and waits for all results, which keep the members' order. */
     public <T> List<NodeResult<T>> callMembers(List<Member> members, Function<String, CompletableFuture<T>> call) {
-        List<CompletableFuture<NodeResult<T>>> results = members.stream()
-                .map(member -> call.apply(member.getAddress())
-                        .handle((value, failure) -> new NodeResult<T>(
-                                member,
-                                value,
-                                failure == null
-                                        ? null
-                                        : String.valueOf(unwrapFailure(failure).getMessage()))))
-                .toList();
+        Semaphore permits = new Semaphore(MAX_CONCURRENT_CALLS);
+        List<CompletableFuture<NodeResult<T>>> results = new ArrayList<>();
+        for (Member member : members) {
+            permits.acquireUninterruptibly();
+            results.add(call.apply(member.getAddress()).handle((value, failure) -> {
+                permits.release();
+                return new NodeResult<T>(
+                        member,
+                        value,
+                        failure == null
+                                ? null
+                                : String.valueOf(unwrapFailure(failure).getMessage()));
+            }));
+        }
         return results.stream().map(CompletableFuture::join).toList();
     }
 

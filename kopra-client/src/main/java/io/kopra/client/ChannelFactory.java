@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates channels to nodes, and owns the one event loop that runs them. */
+/** Creates channels to nodes, and owns the event loops that run them. */
 final class ChannelFactory {
     private static final System.Logger LOGGER = System.getLogger(ChannelFactory.class.getName());
 
@@ -26,10 +26,10 @@ final class ChannelFactory {
     private @Nullable SslContext sslContext;
     private List<Long> tlsModificationTimes = List.of();
 
-    ChannelFactory(ClientConfig config, String threadName) {
+    ChannelFactory(ClientConfig config, String threadName, int threadCount) {
         this.config = config;
         loadTlsFilesIfChanged();
-        eventLoops = Channels.createEventLoops(threadName, 1);
+        eventLoops = Channels.createEventLoops(threadName, threadCount);
     }
 
     EventLoop getEventLoop() {

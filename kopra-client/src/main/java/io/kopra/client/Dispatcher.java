@@ -42,7 +42,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     Dispatcher(ClientConfig config, ClientOptions options) {
         this.options = options;
-        ChannelFactory channelFactory = new ChannelFactory(config, "kopra-client-" + config.site());
+        ChannelFactory channelFactory = new ChannelFactory(config, "kopra-client-" + config.site(), 1);
         channels = channelFactory;
         eventLoop = channelFactory.getEventLoop();
         router = new Router(config, address -> new NodeEndpoint(address, channelFactory, options, this));

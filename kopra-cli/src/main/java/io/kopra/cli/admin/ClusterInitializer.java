@@ -57,6 +57,9 @@ public final class ClusterInitializer {
 
     private record Progress(String clusterId, String shardMapHash, Set<String> initializedAddresses) {}
 
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final int MAX_LISTED_FAILURES = 10;
+
     private final AdminClient admin;
     private final Layout layout;
     private final Path progressFile;
@@ -70,9 +73,8 @@ public final class ClusterInitializer {
     }
 
     /** Changes nothing unless every node answers. */
-    public Result initializeCluster() throws IOException {
-        List<NodeResult<NodeStatus>> statuses =
-                admin.callMembers(listMembers(), address -> admin.getStatus(address, timeout));
+    public Result initializeCluster() throws IOException, InterruptedException {
+        List<NodeResult<NodeStatus>> statuses = awaitStatuses();
         requireAllAnswers(statuses, "No node was initialized, because some did not answer");
         Set<String> clusterIds = new TreeSet<>();
         List<Member> members = new ArrayList<>();
@@ -110,6 +112,20 @@ public final class ClusterInitializer {
         Set<String> initializedAddresses = new HashSet<>(progress.initializedAddresses());
         emptyMembers.removeIf(member -> initializedAddresses.contains(member.getAddress()));
         return sendShardMap(shardMap, emptyMembers, initializedAddresses);
+    }
+
+    /** Retries until the timeout, because nodes that were just started do not listen yet. */
+    private List<NodeResult<NodeStatus>> awaitStatuses() throws InterruptedException {
+        long lastAttemptNanos = System.nanoTime() + timeout.minus(RETRY_DELAY).toNanos();
+        while (true) {
+            List<NodeResult<NodeStatus>> statuses =
+                    admin.callMembers(listMembers(), address -> admin.getStatus(address, timeout));
+            if (System.nanoTime() - lastAttemptNanos >= 0
+                    || statuses.stream().allMatch(result -> result.failure() == null)) {
+                return statuses;
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
     }
 
     private Result sendShardMap(ShardMap shardMap, List<Member> receivers, Set<String> initializedAddresses)
@@ -159,7 +175,16 @@ public final class ClusterInitializer {
                 .filter(Objects::nonNull)
                 .toList();
         if (!failures.isEmpty()) {
-            throw new CommandException("UNAVAILABLE", consequence + ":\n" + String.join("\n", failures));
+            throw new CommandException(
+                    "UNAVAILABLE",
+                    "%s. %d of %d nodes failed, among them:\n%s"
+                            .formatted(
+                                    consequence,
+                                    failures.size(),
+                                    results.size(),
+                                    String.join(
+                                            "\n",
+                                            failures.subList(0, Math.min(failures.size(), MAX_LISTED_FAILURES)))));
         }
     }
 }

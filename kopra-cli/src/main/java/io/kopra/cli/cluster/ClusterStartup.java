@@ -51,7 +51,7 @@ final class ClusterStartup implements AutoCloseable {
     }
 
     /** Does nothing to a cluster that has data. */
-    void initializeCluster() throws IOException {
+    void initializeCluster() throws IOException, InterruptedException {
         Topology topology = state.topology();
         var layout = new ClusterInitializer.Layout(config.seeds(), topology.witnessOnlySites(), topology.shardCount());
         new ClusterInitializer(admin, layout, directory.getRunFile("init.json"), CALL_TIMEOUT).initializeCluster();

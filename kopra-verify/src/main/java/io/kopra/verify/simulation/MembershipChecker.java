@@ -46,7 +46,7 @@ final class MembershipChecker {
             stableCount = activity == null && shardMap.getVersion() == version ? stableCount + 1 : 0;
             version = shardMap.getVersion();
             if (leaseCount > STABLE_LEASES) {
-                recoverSystemShardIfStuck(shardMap);
+                recoverSystemShardIfStuck(findLatestRunningMap());
             }
         }
     }
@@ -64,6 +64,17 @@ final class MembershipChecker {
                     .findFirst()
                     .ifPresent(machine -> machine.changeMembership(change, _ -> {}));
         }
+    }
+
+    /** The operator sees only running nodes. A newer map may have been lost with the only disks that held it. */
+    private ShardMap findLatestRunningMap() {
+        long version = cluster.getMachines().stream()
+                .map(Machine::getStatus)
+                .mapToLong(status ->
+                        status != null && status.getState() == NodeState.RUNNING ? status.getShardMapVersion() : 1)
+                .max()
+                .orElseThrow();
+        return cluster.getMembership().getMap(version);
     }
 
     private static boolean isRunning(Machine machine, ShardMap shardMap) {

@@ -40,6 +40,11 @@ before the first change, and needs no special placement. It probes the members, 
 A first version read the map whenever it took over. That broke a test that counts quorum reads, and was unnecessary: a map
 that is committed but not adopted is found by the next change.
 
+That assumed a majority for the next change. In one seed of 5,000, a rebuilt voter's activation was committed, and then the
+controller and a second site lost their disks before any other node had adopted it. In the older map only two voters were
+left, so nobody could read the newer one. A voter of the system shard that has no majority now adopts the map in the nearest
+replica's rows, which is committed too. If no survivor has applied that entry, it takes `kopra node recover`.
+
 Committing on every report produced 118 maps in the 150 s of the first run on real processes, in bursts, and each goes to
 every node. The controller now commits at most one per half lease duration. Maps still travel whole; at 1,000 nodes they should be deltas.
 

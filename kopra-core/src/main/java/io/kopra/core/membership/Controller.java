@@ -10,6 +10,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.MemberReport;
+import io.kopra.core.runtime.SiteSets;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class Controller {
     void runTick() {
         if (!isController()) {
             monitor.resetViews();
+            lookForActivation();
             return;
         }
         ShardMap shardMap = context.topology().getShardMap();
@@ -60,6 +62,19 @@ final class Controller {
             updateMap(this::planMap, false, _ -> {});
         }
         needsPlan = false;
+    }
+
+    /** The map that gives the system shard its majority back may be committed, and lost with the node that adopted it. */
+    private void lookForActivation() {
+        Topology topology = context.topology();
+        VoterSet voters = topology.findVotersIfVoting(ShardRecords.computeSystemShard(topology.getShardMap()));
+        if (voters != null
+                && SiteSets.countSites(voters.getVotingSites()) < voters.getSiteCount()
+                && !voters.hasLiveMajority()
+                && context.getNowNanos() >= nextUpdateNanos) {
+            nextUpdateNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
+            store.adoptAppliedMap();
+        }
     }
 
     private boolean isController() {

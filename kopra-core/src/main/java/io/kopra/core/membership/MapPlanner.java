@@ -73,9 +73,11 @@ final class MapPlanner {
 
     private void updateAbsences(int site) {
         List<Member> members = listMembers(site);
-        boolean hasSubstitute = members.stream()
-                .anyMatch(
-                        member -> member.getState() == MemberState.ACTIVE && observations.isLive(member.getMemberId()));
+        // With one site, the dead node holds the only copy of its shards.
+        boolean hasSubstitute = shardMap.getSitesCount() > 1
+                && members.stream()
+                        .anyMatch(member ->
+                                member.getState() == MemberState.ACTIVE && observations.isLive(member.getMemberId()));
         for (Member member : members) {
             if (member.getState() == MemberState.ABSENT && observations.isLive(member.getMemberId())) {
                 editor.updateMember(member.toBuilder().setState(MemberState.ACTIVE));

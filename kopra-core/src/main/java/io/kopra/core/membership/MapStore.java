@@ -5,6 +5,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Mutations;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Query;
@@ -51,11 +52,8 @@ final class MapStore {
             forceMap(change, onFinished);
             return;
         }
-        ReadRequest.Builder read =
-                ReadRequest.newBuilder().addQueries(Query.newBuilder().setGet(MAP_KEY));
-        submitRequest(Request.newBuilder().setRead(read), onFinished, response -> {
-            ShardMap stored = StoredMessages.parseMessage(
-                    ShardMap.parser(), response.getResults(0).getValue());
+        submitRequest(createRead(Consistency.CURRENT), onFinished, response -> {
+            ShardMap stored = parseMap(response);
             publishMap(stored);
             if (getShardMap().getVersion() < stored.getVersion()) {
                 // This node was not able to adopt it, and a change to its own map would fork the versions.
@@ -70,6 +68,23 @@ final class MapStore {
                 });
             }
         });
+    }
+
+    /** Adopts the map that the nearest full replica of the system group has applied. That needs no majority. */
+    void adoptAppliedMap() {
+        submitRequest(createRead(Consistency.SNAPSHOT), _ -> {}, response -> publishMap(parseMap(response)));
+    }
+
+    private static Request.Builder createRead(Consistency consistency) {
+        return Request.newBuilder()
+                .setRead(ReadRequest.newBuilder()
+                        .setConsistency(consistency)
+                        .addQueries(Query.newBuilder().setGet(MAP_KEY)));
+    }
+
+    private static ShardMap parseMap(Response response) {
+        return StoredMessages.parseMessage(
+                ShardMap.parser(), response.getResults(0).getValue());
     }
 
     /** Changes the map on this node's own authority. It saves the result first, so a restart cannot reuse the version. */

@@ -129,6 +129,18 @@ class DiskLossScenarioTest {
     }
 
     @Test
+    void joiningMembersThatHaveSeenARestartedNodeCountInItsCheck() {
+        List.of(B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        script.runUntil(
+                () -> getStatus(B).getJoiningShardCount() > 0 && getStatus(C).getJoiningShardCount() > 0);
+        script.isolateSites(D);
+        script.runFor(LEASE_NANOS);
+        restartAndAwaitRunning(script.getMachine(A));
+        assertThat(getStatus(B).getJoiningShardCount()).isPositive();
+    }
+
+    @Test
     void wipedNodeThatIsGivenTheFirstMapAgainDoesNotReuseItsMemberId() {
         ShardMap firstMap = script.cluster.getMembership().getLatestMap();
         Machine machine = script.getMachine(C);

@@ -25,6 +25,8 @@ The browser test passed before each of these was fixed. They were found by looki
   samples in 2 s. Its period now follows the load, for about 2,000 samples a window.
 - **Errors were unreadable:** "CallOptions deadline exceeded after 1.999970946s. Name resolution delay 0.000000000 seconds",
   and "StacklessClosedChannelException". The client now says that there was no answer, or that the connection was closed.
+- **A working link was shown as down** between the two sites of a minority, because a node also suspects a peer that
+  reports having no majority. The status now says which peers are silent.
 
 One more was found in the code. The demo's console reaches every node directly, as an operator on a separate network would.
 `kopra status` counted any running node that answered as a voter, so it would have reported a fault tolerance of 2 with a

@@ -164,13 +164,14 @@ describe("console", () => {
   test("shows the loss of a majority", async () => {
     await runClusterCommand("kill", "c", "d", "e");
     await waitForText("#health", "Unavailable");
-    await waitForCount("#site-map .link.down", 7);
     await waitForText("#node-table .badge", "not voting");
     await waitForText("#summary .value", /^0requests\/s/);
     await waitForText("#summary .note", /^[1-9].* failures/);
     await waitForText("#summary .note", "4,096 shards have no majority");
     await lookUpGroup(HTML_GROUP_ID);
     await waitForText("#group-details", "no majority");
+    // The two live sites suspect each other by now, but the link between them works.
+    await waitForCount("#site-map .link.down", 6);
     await page.emulateMedia({ colorScheme: "dark" });
     await saveScreenshot("no-majority");
   });

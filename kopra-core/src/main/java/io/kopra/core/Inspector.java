@@ -59,6 +59,7 @@ final class Inspector {
                     .setNodeName(peer.getMember().getNodeName())
                     .setSiteName(topology.getSiteName(peer.getSite()))
                     .setIsSuspected(peer.isSuspected())
+                    .setIsSilent(peer.isSilent())
                     .setIsRelayed(!peer.isLinked() && !peer.isSuspected())
                     .setRoundTripMicros(peer.getRoundTripMicros())
                     .setHasGrant(roles.leases.hasGrant(peer))

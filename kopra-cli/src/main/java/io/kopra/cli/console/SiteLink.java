@@ -20,7 +20,7 @@ record SiteLink(
         String peerSite,
         @Nullable Double roundTripMs,
         int pairCount,
-        long suspectedCount,
+        long silentCount,
         long relayedCount,
         long leaseCount) {
 
@@ -50,7 +50,7 @@ record SiteLink(
                         .min(Comparator.naturalOrder())
                         .orElse(null),
                 peers.size(),
-                peers.stream().filter(PeerStatus::getIsSuspected).count(),
+                peers.stream().filter(PeerStatus::getIsSilent).count(),
                 peers.stream().filter(PeerStatus::getIsRelayed).count(),
                 peers.stream().filter(PeerStatus::getHasGrant).count());
     }

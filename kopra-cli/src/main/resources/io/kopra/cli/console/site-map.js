@@ -42,7 +42,7 @@ function classifyLink(directions) {
   if (directions.length === 0) {
     return ["unknown", "unknown"];
   }
-  if (directions.some((link) => link.suspected_count === link.pair_count)) {
+  if (directions.some((link) => link.silent_count === link.pair_count)) {
     return ["down", "down"];
   }
   if (directions.some((link) => link.relayed_count > 0)) {
@@ -65,7 +65,7 @@ function createLink(start, end, directions) {
   const middle = { x: (start.x + end.x) / 2, y: (start.y + end.y) / 2 };
   const tooltipLines = directions.map((link) =>
     `${link.site} to ${link.peer_site}: ${formatNumber(link.round_trip_ms)} ms; node pairs ${link.pair_count}, `
-    + `leases ${link.lease_count}, relayed ${link.relayed_count}, suspected ${link.suspected_count}`);
+    + `leases ${link.lease_count}, relayed ${link.relayed_count}, silent ${link.silent_count}`);
   return createSvgElement("g", { class: `link ${className}` },
     createSvgElement("title", {}, tooltipLines.join("\n")),
     createSvgElement("line", { x1: start.x, y1: start.y, x2: end.x, y2: end.y }),
@@ -86,7 +86,7 @@ function classifySite(site, state) {
     return ["critical", "Unreachable"];
   }
   if (votingCount === 0) {
-    const isCutOff = links.length > 0 && links.every((link) => link.suspected_count === link.pair_count);
+    const isCutOff = links.length > 0 && links.every((link) => link.silent_count === link.pair_count);
     return ["critical", isCutOff ? "Cut off" : "Not voting"];
   }
   if (votingCount < site.node_count) {

@@ -13,7 +13,7 @@
  *   is_fully_replicated: boolean, outbox_group_count: number, oldest_message_age_ms: number, sites: Site[],
  *   nodes: NodeSummary[]}} Cluster
  * @typedef {{site: string, peer_site: string, round_trip_ms: number | null, pair_count: number,
- *   suspected_count: number, relayed_count: number, lease_count: number}} SiteLink
+ *   silent_count: number, relayed_count: number, lease_count: number}} SiteLink
  * @typedef {{group_id: string, node: string, requests_per_second: number}} HotGroup
  * @typedef {{time_ms: number, cluster: Cluster, links: SiteLink[], hottest_groups: HotGroup[],
  *   peak_lagging_group_count: number, catch_up: {groups_per_second: number, seconds_left: number | null},

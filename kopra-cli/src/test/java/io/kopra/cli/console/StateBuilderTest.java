@@ -84,7 +84,7 @@ class StateBuilderTest {
     void siteThatAnswersButIsCutOffAddsNoFaultTolerance() {
         nodes.get(2).getPeersBuilder(0).setIsSuspected(true);
         assertThat(addStatuses().cluster().faultTolerance()).isEqualTo(1);
-        nodes.get(2).getPeersBuilder(1).setIsSuspected(true).setHasGrant(false);
+        nodes.get(2).getPeersBuilder(1).setIsSuspected(true).setIsSilent(true).setHasGrant(false);
 
         ConsoleState state = addStatuses();
 

@@ -41,6 +41,11 @@ public final class Peer {
         return isSuspected;
     }
 
+    /** Returns whether the peer is suspected and does not reply either. */
+    public boolean isSilent() {
+        return isSuspected && !isResponsive;
+    }
+
     /** Returns whether messages from this node reach the peer without a relay. */
     public boolean isLinked() {
         return isLinked;

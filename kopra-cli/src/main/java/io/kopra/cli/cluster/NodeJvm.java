@@ -21,10 +21,11 @@ public record NodeJvm(long memoryBytes, int processorCount) {
     private static final long MIB = 1 << 20;
     private static final long MIN_HEAP_BYTES = 192 * MIB;
     private static final long MAX_HEAP_BYTES = 16_384 * MIB;
+    private static final long MAX_INITIAL_HEAP_BYTES = 3_072 * MIB;
     private static final double HEAP_FRACTION = 0.45;
 
-    /** Below this, a full collection is short, and G1's threads and tables would outweigh the heap. */
-    private static final long MIN_G1_HEAP_BYTES = 512 * MIB;
+    /** Below this, a full collection is short, and ZGC's threads and tables would outweigh the heap. */
+    private static final long MIN_ZGC_HEAP_BYTES = 512 * MIB;
 
     /** Several local clusters run at once, so a node does not take all that a large machine has. */
     private static final long MAX_SHARED_MEMORY_BYTES = 6_144 * MIB;
@@ -52,7 +53,8 @@ public record NodeJvm(long memoryBytes, int processorCount) {
                 .results()
                 .forEach(match -> overrides.add(match.group()));
         long heapBytes = Math.clamp((long) (memoryBytes * HEAP_FRACTION), MIN_HEAP_BYTES, MAX_HEAP_BYTES);
-        boolean isHeapSmall = heapBytes < MIN_G1_HEAP_BYTES;
+        long initialHeapBytes = Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES);
+        boolean isHeapSmall = heapBytes < MIN_ZGC_HEAP_BYTES;
 
         List<String> options = new ArrayList<>(LIBRARY_OPTIONS);
         options.add("-XX:ActiveProcessorCount=" + processorCount);
@@ -63,16 +65,11 @@ public record NodeJvm(long memoryBytes, int processorCount) {
         // The JVM refuses two collectors, and an initial heap above the maximum.
         if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
             options.add("-Xmx%dm".formatted(heapBytes / MIB));
-            options.add("-Xms%dm".formatted((isHeapSmall ? heapBytes / 4 : heapBytes) / MIB));
-            if (!isHeapSmall) {
-                // What survives a collection is the work in flight, whatever the interval. A pause goal would shrink
-                // the young generation, and so copy the same amount more often (journal/speed.md).
-                options.add("-Xmn%dm".formatted(heapBytes * 2 / 5 / MIB));
-                options.add("-XX:+UseTransparentHugePages");
-            }
+            options.add("-Xms%dm".formatted((isHeapSmall ? heapBytes / 4 : initialHeapBytes) / MIB));
         }
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.add(isHeapSmall ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
+            // G1 takes 3% less CPU, and its pauses put three times as many writes over budget (journal/speed.md).
+            options.add(isHeapSmall ? "-XX:+UseSerialGC" : "-XX:+UseZGC");
         }
         options.addAll(overrides);
         return options;

@@ -3,15 +3,19 @@ package io.kopra.cli.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Key;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Writes;
 import io.kopra.cli.cluster.ClusterOptions;
 import io.kopra.cli.cluster.OwnedCluster;
+import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,14 +57,14 @@ class LargeReadsTest {
     void survivesConcurrentLargeReads() {
         writeValues("reads");
         ReadRequest read = createRead(VALUE_COUNT).build();
-        awaitCalls(() -> client.getAsyncClient().executeRead("reads", read, Duration.ofSeconds(1)));
+        awaitCalls(500, () -> client.getAsyncClient().executeRead("reads", read, Duration.ofSeconds(1)));
         assertThat(client.executeRead("reads", read, TIMEOUT).getResultsCount()).isEqualTo(VALUE_COUNT);
     }
 
     @Test
     void survivesConcurrentWatchesOfLargeChange() {
         writeValues("watches");
-        awaitCalls(() -> client.getAsyncClient().pollChanges("watches", 0, Duration.ofSeconds(1)));
+        awaitCalls(500, () -> client.getAsyncClient().pollChanges("watches", 0, Duration.ofSeconds(1)));
         assertThat(client.pollChanges("watches", 0, TIMEOUT).getChanges(0).getMutationsCount())
                 .isEqualTo(VALUE_COUNT);
     }
@@ -73,6 +77,20 @@ class LargeReadsTest {
                     client.executeRead("pins", createRead(0).setCreatesPin(true).build(), TIMEOUT);
             assertThat(response.getPosition()).isEqualTo(position);
         }
+    }
+
+    @Test
+    void survivesConcurrentResendsOfCommitWithLargeResult() {
+        ConditionalWriteBuilder write = new ConditionalWriteBuilder();
+        IntStream.range(0, Limits.MAX_MUTATIONS).forEach(_ -> write.addLong(Key.fromText("sum"), 1L << 46));
+        CommitRequest.Builder commit = CommitRequest.newBuilder()
+                .setTransactionId(TransactionId.fromName("sum").bytes());
+        CommitOutcome expectedOutcome = client.executeCommit(
+                        "resends", commit.setConditionalWrite(write.build()).build(), TIMEOUT)
+                .requireCommitted();
+        CommitRequest resend = commit.setWrites(Writes.getDefaultInstance()).build();
+        awaitCalls(2_000, () -> client.getAsyncClient().executeCommit("resends", resend, Duration.ofSeconds(1)));
+        assertThat(client.executeCommit("resends", resend, TIMEOUT)).isEqualTo(expectedOutcome);
     }
 
     private static long writeValues(String groupId) {
@@ -93,9 +111,9 @@ class LargeReadsTest {
         return read;
     }
 
-    private static void awaitCalls(Supplier<CompletableFuture<Response>> call) {
+    private static void awaitCalls(int callCount, Supplier<CompletableFuture<?>> call) {
         Stream.generate(call)
-                .limit(500)
+                .limit(callCount)
                 .map(response -> response.handle((_, _) -> true))
                 .toList()
                 .forEach(CompletableFuture::join);

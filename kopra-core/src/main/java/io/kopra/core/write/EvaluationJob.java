@@ -80,6 +80,9 @@ final class EvaluationJob {
                     overlay.addEffects(entry.getEffects());
                     byteCount += entry.getSerializedSize();
                     context = new EvaluationContext(context.position() + 1, entry.getState(), rows, start.wallMillis());
+                } else {
+                    // A small resend can have a recorded result of 1 MiB.
+                    byteCount += result.response().getResult().size();
                 }
                 results[index] = result;
                 resultCount = index + 1;

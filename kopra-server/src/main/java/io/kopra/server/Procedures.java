@@ -3,6 +3,7 @@ package io.kopra.server;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
+import io.kopra.core.transaction.ProcedureBusyException;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -74,7 +75,8 @@ final class Procedures {
         @Override
         public ByteString execute(Transaction transaction, ByteString argument) {
             if (!callPermits.tryAcquire()) {
-                throw new IllegalStateException(MAX_CONCURRENT_CALLS + " earlier calls have not returned");
+                throw new ProcedureBusyException("%d earlier calls of procedure '%s' have not returned"
+                        .formatted(MAX_CONCURRENT_CALLS, getName()));
             }
             try {
                 return delegate.execute(transaction, argument);

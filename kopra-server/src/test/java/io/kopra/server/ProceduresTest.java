@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
+import io.kopra.core.transaction.ProcedureBusyException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +81,7 @@ class ProceduresTest {
             }
             started.await();
             assertThatThrownBy(() -> procedure.execute(null, ByteString.EMPTY))
+                    .isInstanceOf(ProcedureBusyException.class)
                     .hasMessageContaining("have not returned");
             released.countDown();
         }

@@ -42,7 +42,12 @@ public final class Evaluator {
      * the new placement, which takes effect only if the result is an {@link Evaluation.Append}.
      */
     public Evaluation evaluateCall(Call call, EvaluationContext context) {
-        return decideCall(call, context, null);
+        try {
+            return decideCall(call, context, null);
+        } catch (ProcedureBusyException exception) {
+            return createAnswer(
+                    context, KopraException.createError(ErrorCode.OVERLOADED, String.valueOf(exception.getMessage())));
+        }
     }
 
     /**

@@ -38,8 +38,8 @@ final class ProcedureRunner {
         ByteString result;
         try {
             result = procedure.execute(transaction, call.getArgument());
-        } catch (InvariantViolationError violation) {
-            throw violation;
+        } catch (InvariantViolationError | ProcedureBusyException exception) {
+            throw exception;
         } catch (Throwable failure) {
             rows.checkNoFailure();
             throw createRefusal(call.getName(), failure);

@@ -3,6 +3,7 @@ package io.kopra.core.transaction;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.createGroupDelete;
+import static io.kopra.core.transaction.TestCalls.createMessage;
 import static io.kopra.core.transaction.TestCalls.createProcedureCommit;
 import static io.kopra.core.transaction.TestCalls.createPut;
 import static io.kopra.core.transaction.TestCalls.createRestoreChunk;
@@ -101,6 +102,23 @@ class EvaluatorTest {
         assertThat(group.getPosition()).isZero();
         assertThat(group.submitCall(createCall(createProcedureCommit("valid"))).getPosition())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void recordsNothingWhileTheProcedureIsBusy() {
+        TestGroup group = new TestGroup((_, _) -> {
+            throw new ProcedureBusyException("busy");
+        });
+        Call.Builder delivery = createCall(createCommit()).toBuilder();
+        delivery.getDeliveryBuilder()
+                .setSenderGroupId("sender")
+                .setMessage(createMessage("argument", List.of()))
+                .getSequenceBuilder()
+                .setPosition(1);
+        for (Call call : List.of(createCall(createProcedureCommit("argument").setIsResend(true)), delivery.build())) {
+            assertThat(group.submitCall(call).getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        }
+        assertThat(group.getPosition()).isZero();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.kopra.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
+import io.kopra.cli.command.BenchCostsCommand;
 import io.kopra.cli.command.BenchMergeCommand;
 import io.kopra.cli.command.CallCommand;
 import io.kopra.cli.command.CertCommand;
@@ -63,6 +64,7 @@ public final class Main {
             BackupCommand.class,
             BenchCommand.class,
             BenchMergeCommand.class,
+            BenchCostsCommand.class,
             VerifyCommand.class);
 
     /** After SIGINT or SIGTERM, a command has this long to clean up and to print its result. */

@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import java.util.SplittableRandom;
 
 /** Data that is a function of a seed and contains that seed, so that it can be verified without a copy. */
-final class Payloads {
+public final class Payloads {
     static final int MESSAGE_BYTES = 1_024;
 
     private static final long EARLIEST_MESSAGE_MILLIS = 1_700_000_000_000L;
@@ -36,13 +36,13 @@ final class Payloads {
     }
 
     /** Returns {@code seed}, followed by incompressible bytes up to {@code byteCount}, a multiple of 8. */
-    static ByteString createRandomRow(long seed, int byteCount) {
+    public static ByteString createRandomRow(long seed, int byteCount) {
         byte[] row = new byte[byteCount];
         fillRandomly(row, byteCount, seed);
         return UnsafeByteOperations.unsafeWrap(row);
     }
 
-    static long readLong(ByteString bytes, int offset) {
+    public static long readLong(ByteString bytes, int offset) {
         return bytes.asReadOnlyByteBuffer().slice().getLong(offset);
     }
 

@@ -183,7 +183,7 @@ final class Roles {
         replicator.retryReplications();
         writes.retryWrites();
         currentReads.retryWaiters();
-        reads.expirePins();
+        reads.releaseIdleState();
         watches.expireWatches();
         snapshotReceiver.retryTransfers();
         overdueCheck.runDueChecks();

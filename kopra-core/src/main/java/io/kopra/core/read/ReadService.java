@@ -31,6 +31,7 @@ public final class ReadService {
     private final Repairer repairer;
     private final ReaderPromotion promotion;
     private final Pins pins;
+    private final ReadBatcher batcher;
     private final ResultBudget resultBudget;
 
     public ReadService(
@@ -49,6 +50,7 @@ public final class ReadService {
         long maxBytes = context.runtime().settings().capacity().maxBufferedBytes() / 2;
         pins = new Pins(context, maxBytes);
         resultBudget = new ResultBudget(maxBytes);
+        batcher = new ReadBatcher(context, this::startRead);
     }
 
     public void serveRead(Replica replica, VoterSet voters, PendingCall call) {
@@ -59,7 +61,7 @@ public final class ReadService {
         if (consistency == Consistency.PINNED) {
             servePinnedRead(voters, call);
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
-            readRows(replica, call);
+            batcher.executeRead(replica, call);
         } else if (consistency == Consistency.SNAPSHOT) {
             forwarder.forwardToFullSite(call, voters, replica.getState().getPlacement());
         } else {
@@ -88,7 +90,7 @@ public final class ReadService {
                 return;
             }
         }
-        currentReads.awaitCurrent(replica, voters, call, () -> readRows(replica, call));
+        currentReads.awaitCurrent(replica, voters, call, () -> batcher.executeRead(replica, call));
     }
 
     private void forwardRead(PendingCall call, VoterSet voters, int site) {
@@ -99,24 +101,27 @@ public final class ReadService {
         }
     }
 
-    private void readRows(Replica replica, PendingCall call) {
+    private @Nullable RowQuery startRead(Replica replica, PendingCall call) {
+        if (!replica.hasRows()) {
+            call.retry();
+            return null;
+        }
         ReadRequest read = call.getRequest().getRead();
         long position = replica.getCommitPosition();
         Response.Builder response = Response.newBuilder().setPosition(position);
         RequestError error = checkRead(read, replica);
         if (error != null) {
             call.respond(response.setError(error).build());
-            return;
+            return null;
         }
         if (read.getCreatesPin()) {
             response.setPinId(pins.createPin(replica));
         }
         if (read.getQueriesCount() == 0) {
             call.respond(response.build());
-        } else {
-            RowQuery query = new RowQuery(call, replica.getState(), response);
-            context.replicas().queryRows(replica, query::executeQueries, query::sendResponse);
+            return null;
         }
+        return new RowQuery(call, replica.getState(), response);
     }
 
     private @Nullable RequestError checkRead(ReadRequest read, Replica replica) {
@@ -165,7 +170,7 @@ public final class ReadService {
     }
 
     /** The queries of one read, which run on a worker. */
-    private final class RowQuery {
+    final class RowQuery {
         private final PendingCall call;
         private final GroupState state;
         private final Response.Builder response;
@@ -202,7 +207,8 @@ public final class ReadService {
     }
 
     /** Called once per tick. */
-    public void expirePins() {
+    public void releaseIdleState() {
         pins.expirePins();
+        batcher.removeIdleBatches();
     }
 }

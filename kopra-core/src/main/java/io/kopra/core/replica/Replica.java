@@ -13,6 +13,7 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Skip;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,9 @@ public final class Replica {
     List<Entry> heapEntries;
     /** Effects that were applied to the rows and may not be in the store yet, oldest first. Null when empty. */
     @Nullable
-    List<ByteString> unwrittenEffects;
+    ArrayDeque<ByteString> unwrittenEffects;
+
+    long appliedEffectsCount;
 
     // What the store holds: entries in (storedStart, storedEnd], of which those through storedValidEnd are current.
     long storedStart;
@@ -228,6 +231,18 @@ public final class Replica {
 
     public int countUnwrittenEffects() {
         return unwrittenEffects == null ? 0 : unwrittenEffects.size();
+    }
+
+    /** Returns whether the unwritten effects are more than {@code maxCount}, or larger than {@code maxBytes}. */
+    public boolean exceedsUnwrittenEffects(int maxCount, int maxBytes) {
+        return unwrittenEffects != null
+                && (unwrittenEffects.size() > maxCount
+                        || unwrittenEffects.stream().mapToLong(ByteString::size).sum() > maxBytes);
+    }
+
+    /** Returns the number of effects that were applied to the rows since this object was created. */
+    public long getAppliedEffectsCount() {
+        return appliedEffectsCount;
     }
 
     /** Returns the mask of {@link WorkKind}s that apply now. */

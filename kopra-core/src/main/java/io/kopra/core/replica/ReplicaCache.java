@@ -375,10 +375,11 @@ public final class ReplicaCache {
         public void applyEffects(Replica replica, ByteString effects) {
             batches.addWrite(new StoreWrite.ApplyEffects(replica.createGroupKey(), effects));
             if (replica.unwrittenEffects == null) {
-                replica.unwrittenEffects = new ArrayList<>(1);
+                replica.unwrittenEffects = new ArrayDeque<>(1);
             }
-            List<ByteString> unwritten = replica.unwrittenEffects;
+            ArrayDeque<ByteString> unwritten = replica.unwrittenEffects;
             unwritten.add(effects);
+            replica.appliedEffectsCount++;
             batches.runAfterWrite(() -> {
                 unwritten.removeFirst();
                 if (unwritten.isEmpty()) {

@@ -61,6 +61,27 @@ class CommitScenarioTest {
     }
 
     @Test
+    void readsEachPositionExactlyWhileTheStoreLags() {
+        List<PendingResponse> reads = new ArrayList<>();
+        for (int cycle = 0; cycle < 3; cycle++) {
+            Runnable resume = script.getHardware(A).hungStore.addHold();
+            for (int round = 0; round < 40; round++) {
+                for (int index = 0; index < 10; index++) {
+                    script.submit(A, script.createWrite(GROUP_ID));
+                    reads.add(script.submit(A, script.createRead(GROUP_ID)));
+                }
+                script.runFor(ROUND_TRIP_NANOS / 4);
+            }
+            resume.run();
+            script.runFor(ROUND_TRIP_NANOS / 4);
+        }
+        assertThat(script.awaitSuccesses(reads))
+                .allMatch(read -> Ledger.decodeCount(read) == read.getPosition() - 1)
+                .anyMatch(read -> read.getPosition() > 1_000);
+        script.auditCluster();
+    }
+
+    @Test
     void refusesWritesWithoutMajorityAndNeverAppliesThem() {
         Runnable heal = script.isolateSites(A, B);
         script.runFor(LEASE_NANOS);

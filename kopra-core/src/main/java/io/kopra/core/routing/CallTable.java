@@ -83,8 +83,11 @@ public final class CallTable {
     public static void failWithoutMajority(PendingCall call, VoterSet voters) {
         call.fail(
                 ErrorCode.NO_MAJORITY,
-                "Only %d of the group's %d voters are reachable"
-                        .formatted(SiteSets.countSites(voters.getLiveSites()), voters.getSiteCount()));
+                "No majority of the group's %d voters: %d reachable, %d of them usable"
+                        .formatted(
+                                voters.getSiteCount(),
+                                SiteSets.countSites(voters.selectSites(peer -> !peer.isSilent())),
+                                SiteSets.countSites(voters.getLiveSites())));
     }
 
     private static long estimateBytes(PendingCall call) {

@@ -2,22 +2,47 @@ package io.kopra.client;
 
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.Request;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** The highest position that a client has seen in each recently used group, so that its reads never go backwards. */
+/**
+ * The highest position that a client has seen in each recently used group, so that its reads never go backwards.
+ *
+ * <p>Every response updates it, so it is two flat tables keyed by a 64-bit hash of the group id. When the current table
+ * has {@link #MAX_GROUP_COUNT} groups, it replaces the previous one.
+ */
 final class PositionMemory {
     static final int MAX_GROUP_COUNT = 100_000;
 
-    private final Map<String, Long> positionsByGroup = new LinkedHashMap<>(16, 0.75f, true) {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<String, Long> eldest) {
-            return size() > MAX_GROUP_COUNT;
-        }
-    };
+    private static final int SLOT_COUNT = 1 << 17;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final long hashSeed = ThreadLocalRandom.current().nextLong();
+
+    // A slot is a hash and a position, which is 0 if the slot is empty. Collisions use linear probing.
+    private long[] currentSlots = new long[2 * SLOT_COUNT];
+    private long[] previousSlots = new long[2 * SLOT_COUNT];
+    private int currentGroupCount;
 
     synchronized void recordPosition(String groupId, long position) {
-        positionsByGroup.merge(groupId, position, Math::max);
+        if (position == 0) {
+            return;
+        }
+        long hash = computeHash(groupId);
+        int index = findSlot(currentSlots, hash);
+        if (currentSlots[index + 1] == 0) {
+            currentSlots[index] = hash;
+            currentSlots[index + 1] = previousSlots[findSlot(previousSlots, hash) + 1];
+            currentGroupCount++;
+        }
+        currentSlots[index + 1] = Math.max(currentSlots[index + 1], position);
+        if (currentGroupCount == MAX_GROUP_COUNT) {
+            long[] oldestSlots = previousSlots;
+            Arrays.fill(oldestSlots, 0);
+            previousSlots = currentSlots;
+            currentSlots = oldestSlots;
+            currentGroupCount = 0;
+        }
     }
 
     /** Turns a read that may lag into one that sees at least the group's known position. */
@@ -37,6 +62,26 @@ final class PositionMemory {
     }
 
     private synchronized long getPosition(String groupId) {
-        return positionsByGroup.getOrDefault(groupId, 0L);
+        long hash = computeHash(groupId);
+        return Math.max(
+                currentSlots[findSlot(currentSlots, hash) + 1], previousSlots[findSlot(previousSlots, hash) + 1]);
+    }
+
+    private long computeHash(String groupId) {
+        long hash = hashSeed;
+        for (int index = 0; index < groupId.length(); index++) {
+            hash = (hash ^ groupId.charAt(index)) * HASH_MULTIPLIER;
+            hash ^= hash >>> 29;
+        }
+        return hash;
+    }
+
+    /** Returns the index of the slot that has {@code hash}, or else of the empty slot where it belongs. */
+    private static int findSlot(long[] slots, long hash) {
+        int index = (int) (hash >>> 32) & (slots.length - 2);
+        while (slots[index + 1] != 0 && slots[index] != hash) {
+            index = (index + 2) & (slots.length - 2);
+        }
+        return index;
     }
 }

@@ -25,6 +25,11 @@ record Deadline(long startNanos, long timeoutNanos) {
         return getRemainingNanos(nowNanos) <= 0;
     }
 
+    /** A later commit has a node timeout beyond this deadline, so the leader could grant a turn that nobody uses. */
+    boolean canAwaitTurn(long nowNanos) {
+        return getRemainingNanos(nowNanos) >= Math.min(timeoutNanos / 2, MIN_COMMIT_TIMEOUT_NANOS);
+    }
+
     /**
      * Returns the timeout that a node gets for a copy. A commit sent just before the deadline still gets time to be
      * decided, because otherwise the last of many refused attempts would end as unknown.

@@ -31,12 +31,14 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private final ChannelFactory channels;
     private final EventLoop eventLoop;
     private final PositionMemory positions = new PositionMemory();
+    private final RerunPermits rerunPermits = new RerunPermits();
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicLong inFlightBytes = new AtomicLong();
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
     // Used only on the event loop.
     private final Router router;
+    private final CommitThrottle throttle;
     private final Set<Operation> delayedOperations = new HashSet<>();
     private long nextShardMapFetchNanos = System.nanoTime();
 
@@ -46,6 +48,13 @@ final class Dispatcher implements NodeEndpoint.Listener {
         channels = channelFactory;
         eventLoop = channelFactory.getEventLoop();
         router = new Router(config, address -> new NodeEndpoint(address, channelFactory, options, this));
+        // The remaining quarter of the limit stays available to other groups.
+        int maxHeldCount = options.maxInFlightRequests() - options.maxInFlightRequests() / 4;
+        throttle = new CommitThrottle(eventLoop, maxHeldCount, this::routeOperation, this::finishOperation);
+    }
+
+    RerunPermits getRerunPermits() {
+        return rerunPermits;
     }
 
     EventLoop getEventLoop() {
@@ -85,7 +94,11 @@ final class Dispatcher implements NodeEndpoint.Listener {
                     "The client is at its in-flight limit of %d requests or %d bytes"
                             .formatted(options.maxInFlightRequests(), options.maxInFlightBytes()));
         }
-        eventLoop.execute(() -> routeOperation(operation));
+        eventLoop.execute(() -> {
+            if (!throttle.tryHoldOperation(operation)) {
+                routeOperation(operation);
+            }
+        });
         return operation.completion;
     }
 
@@ -95,6 +108,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
             eventLoop.execute(() -> {
                 router.getEndpoints().forEach(endpoint -> endpoint.close("the client is closed"));
                 List.copyOf(delayedOperations).forEach(this::resumeOperation);
+                throttle.releaseAllOperations();
                 channels.stopEventLoop();
             });
         }
@@ -102,8 +116,14 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     @Override
     public void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step) {
-        if (step == RetryState.Step.FINISH || operation.deadline.isExpired(System.nanoTime()) || isClosed()) {
+        if (step == RetryState.Step.FINISH) {
             finishOperation(operation);
+            throttle.handleAnswer(operation);
+        } else if (operation.deadline.isExpired(System.nanoTime()) || isClosed()) {
+            finishOperation(operation);
+        } else if (step == RetryState.Step.THROTTLE) {
+            operation.failedEndpoints.clear();
+            throttle.handleRefusal(operation);
         } else if (step == RetryState.Step.BACK_OFF) {
             delayOperation(operation);
         } else {

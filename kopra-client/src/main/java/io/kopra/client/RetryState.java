@@ -20,7 +20,9 @@ public final class RetryState {
         /** Send the next copy at once, to another node; back off when every node was tried. */
         TRY_NEXT_NODE,
         /** Send the next copy after a delay. */
-        BACK_OFF
+        BACK_OFF,
+        /** Like {@link #BACK_OFF}, and also delays the group's other commits. */
+        THROTTLE
     }
 
     /** A replacement id is this much newer than the group's floor, which rises while the retry is in flight. */
@@ -65,7 +67,10 @@ public final class RetryState {
             case UNAVAILABLE -> retry(newResponse, 1, Step.TRY_NEXT_NODE);
             case OVERLOADED, DISK_FULL -> {
                 adoptPin(newResponse.getPinId());
-                yield retry(newResponse, 2, Step.BACK_OFF);
+                // A full disk accepts deletes, which must not wait behind the refused commits.
+                boolean isThrottled =
+                        request.hasCommit() && newResponse.getError().getCode() == ErrorCode.OVERLOADED;
+                yield retry(newResponse, 2, isThrottled ? Step.THROTTLE : Step.BACK_OFF);
             }
             case PROCEDURE_TIMEOUT -> hasUndecidedCopy ? retry(newResponse, 2, Step.BACK_OFF) : finish(newResponse);
             // Sites retain different amounts of log, but a pin exists on one node only.

@@ -26,22 +26,42 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
     /** Only a refusal reruns the function: the dispatcher resolves an undecided commit, or ends it as unknown. */
     <T> TransactionResult<T> runOptimistically(
             Deadline deadline, Function<Transaction, ? extends @Nullable T> function) {
-        long turnId = 0;
-        for (int runCount = 0; ; runCount++) {
-            TransactionResult<T> result = runOnce(deadline, function, turnId, runCount > 0);
-            if (!(result.outcome() instanceof Refused refused)
-                    || refused.error().getCode() != ErrorCode.STALE_POSITION) {
-                return result;
-            }
-            turnId = refused.error().getTurnId();
-            if (turnId == 0 && runCount > 0) {
-                long delayNanos = Backoff.computeDelayNanos(runCount - 1, ThreadLocalRandom.current());
-                LockSupport.parkNanos(Math.min(delayNanos, deadline.getRemainingNanos(System.nanoTime())));
-            }
-            if (deadline.isExpired(System.nanoTime()) || Thread.currentThread().isInterrupted()) {
-                return result;
+        RerunPermits permits = dispatcher.getRerunPermits();
+        TransactionResult<T> result = runThroughTurns(deadline, function, false);
+        for (int backoffCount = 0;
+                canRerun(result, deadline) && permits.acquirePermit(groupId, deadline);
+                backoffCount++) {
+            try {
+                result = runThroughTurns(deadline, function, true);
+                if (canRerun(result, deadline)) {
+                    // The permit is held meanwhile, so the backoff limits the reruns of the whole client.
+                    long delayNanos = Backoff.computeDelayNanos(backoffCount, ThreadLocalRandom.current());
+                    LockSupport.parkNanos(Math.min(delayNanos, deadline.getRemainingNanos(System.nanoTime())));
+                }
+            } finally {
+                permits.releasePermit(groupId);
             }
         }
+        return result;
+    }
+
+    /** Runs {@code function}, and runs it again at once after each refusal that grants a turn. */
+    private <T> TransactionResult<T> runThroughTurns(
+            Deadline deadline, Function<Transaction, ? extends @Nullable T> function, boolean isRerun) {
+        TransactionResult<T> result = runOnce(deadline, function, 0, isRerun);
+        while (canRerun(result, deadline)
+                && result.outcome() instanceof Refused refused
+                && refused.error().getTurnId() != 0) {
+            result = runOnce(deadline, function, refused.error().getTurnId(), true);
+        }
+        return result;
+    }
+
+    private static boolean canRerun(TransactionResult<?> result, Deadline deadline) {
+        return result.outcome() instanceof Refused refused
+                && refused.error().getCode() == ErrorCode.STALE_POSITION
+                && !deadline.isExpired(System.nanoTime())
+                && !Thread.currentThread().isInterrupted();
     }
 
     <T extends @Nullable Object> T runReadOnly(
@@ -83,7 +103,9 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
         }
         Response readFailure = reader.getFailure();
         if (readFailure != null) {
-            boolean needsTurn = isRerun && readFailure.getError().getCode() == ErrorCode.STALE_POSITION;
+            boolean needsTurn = isRerun
+                    && deadline.canAwaitTurn(System.nanoTime())
+                    && readFailure.getError().getCode() == ErrorCode.STALE_POSITION;
             return createRefusal(needsTurn ? awaitTurn(reader.getPosition(), readFailure, deadline) : readFailure);
         }
         if (!transaction.hasWrites()) {
@@ -92,7 +114,12 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
         }
         CommitRequest.Builder commit = CommitRequest.newBuilder().setWrites(writes);
         if (reader.hasPosition()) {
-            commit.setBasePosition(reader.getPosition()).setRequestsTurn(true).setTurnId(turnId);
+            // A first run must not take a turn from the transactions that already wait in this client.
+            boolean requestsTurn = deadline.canAwaitTurn(System.nanoTime())
+                    && (isRerun || !dispatcher.getRerunPermits().isContended(groupId));
+            commit.setBasePosition(reader.getPosition())
+                    .setRequestsTurn(requestsTurn)
+                    .setTurnId(turnId);
         }
         CommitOutcome outcome =
                 executeRequest(Requests.createCommit(groupId, commit), deadline).getOutcome();

@@ -91,10 +91,10 @@ final class TurnQueue {
         if (turnId != 0 && nowNanos >= turnEndNanos) {
             finishTurn();
         }
+        removeLateWaiters(replica, voters);
         if (turnId != 0) {
             return true;
         }
-        waiters.removeIf(waiter -> waiter.call().isDone());
         if (waiters.isEmpty()) {
             pauseStartNanos = 0;
             return false;
@@ -113,6 +113,25 @@ final class TurnQueue {
         return true;
     }
 
+    /** Refuses without a turn each waiter that would time out before it could read and commit again. */
+    private void removeLateWaiters(Replica replica, VoterSet voters) {
+        for (Waiter waiter : List.copyOf(waiters)) {
+            PendingCall.Origin origin = waiter.call().getOrigin();
+            long neededNanos = computeTurnNanos(voters, origin.site()) / 2;
+            if (origin.deadlineNanos() - context.getNowNanos() < neededNanos
+                    && waiter.refusal().getPosition() <= replica.getCommitPosition()) {
+                waiter.call().respond(waiter.refusal());
+            }
+        }
+        waiters.removeIf(waiter -> waiter.call().isDone());
+    }
+
+    private long computeTurnNanos(VoterSet voters, int site) {
+        long roundTripNanos = voters.getRoundTripMicros(context.getSite(), site) * 1000L;
+        Intervals intervals = context.getIntervals();
+        return Math.min(TURN_ROUND_TRIPS * roundTripNanos + intervals.getTickNanos() / 2, intervals.getSettleNanos());
+    }
+
     private void startTurn(Replica replica, VoterSet voters) {
         int siteCount = voters.getSiteCount();
         Waiter next = Collections.min(
@@ -122,11 +141,7 @@ final class TurnQueue {
         waiters.remove(next);
         lastSite = next.call().getOrigin().site();
         turnId = context.runtime().environment().random().nextLong(1, Long.MAX_VALUE);
-        long roundTripNanos = voters.getRoundTripMicros(context.getSite(), lastSite) * 1000L;
-        Intervals intervals = context.getIntervals();
-        turnEndNanos = context.getNowNanos()
-                + Math.min(
-                        TURN_ROUND_TRIPS * roundTripNanos + intervals.getTickNanos() / 2, intervals.getSettleNanos());
+        turnEndNanos = context.getNowNanos() + computeTurnNanos(voters, lastSite);
         context.countEvent(EventCounts.Event.TURNS);
         Response.Builder refusal = next.refusal().toBuilder().setPosition(replica.getCommitPosition());
         refusal.getErrorBuilder().setTurnId(turnId);

@@ -175,7 +175,7 @@ public final class SimulatedClient {
             if (step == RetryState.Step.TRY_NEXT_NODE) {
                 targetSite = (targetSite + 1) % siteCount;
             }
-            boolean backsOff = step == RetryState.Step.BACK_OFF || targetSite == clientSite;
+            boolean backsOff = step != RetryState.Step.TRY_NEXT_NODE || targetSite == clientSite;
             scheduler.scheduleAfter(
                     backsOff ? leaseNanos / 10 + Backoff.computeDelayNanos(backoffCount++, random) : 0, this::sendCopy);
         }

@@ -155,7 +155,9 @@ class LeaseScenarioTest {
     void majorityQueryRanksALongTailOfAnOldBallotBelowANewerBallot() {
         Runnable healTail = script.dropMessages(sent -> sent.senderSite() == A && sent.receiverSite() != E);
         IntStream.range(0, 5).forEach(_ -> script.submit(A, script.createWrite(GROUP_ID)));
-        script.runFor(ROUND_TRIP_NANOS);
+        script.runUntil(() -> script.sentMessages.stream()
+                .anyMatch(sent ->
+                        sent.senderSite() == E && sent.message().getAccepted().getPosition() == 6));
         Runnable healE = script.dropMessages(
                 sent -> sent.receiverSite() == E && !sent.message().hasPositionQuery());
         Runnable healA = script.isolateSites(A);

@@ -125,7 +125,10 @@ final class Dispatcher implements NodeEndpoint.Listener {
             operation.failedEndpoints.clear();
             throttle.handleRefusal(operation);
         } else if (step == RetryState.Step.BACK_OFF) {
-            delayOperation(operation);
+            delayOperation(
+                    operation,
+                    Backoff.computeOverloadDelayNanos(
+                            operation.backoffCount++, delayedOperations.size(), ThreadLocalRandom.current()));
         } else {
             operation.failedEndpoints.add(endpoint);
             routeOperation(operation);
@@ -203,7 +206,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
             // A watcher must learn at once that no site can serve it.
             finishOperation(operation);
         } else {
-            delayOperation(operation);
+            delayOperation(operation, Backoff.computeDelayNanos(operation.backoffCount++, ThreadLocalRandom.current()));
         }
     }
 
@@ -216,11 +219,9 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
-    private void delayOperation(Operation operation) {
+    private void delayOperation(Operation operation, long backoffNanos) {
         operation.failedEndpoints.clear();
-        long delayNanos = Math.min(
-                Backoff.computeDelayNanos(operation.backoffCount++, ThreadLocalRandom.current()),
-                operation.deadline.getRemainingNanos(System.nanoTime()));
+        long delayNanos = Math.min(backoffNanos, operation.deadline.getRemainingNanos(System.nanoTime()));
         delayedOperations.add(operation);
         eventLoop.schedule(() -> resumeOperation(operation), delayNanos, TimeUnit.NANOSECONDS);
     }

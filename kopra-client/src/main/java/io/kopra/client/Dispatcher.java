@@ -125,10 +125,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
             operation.failedEndpoints.clear();
             throttle.handleRefusal(operation);
         } else if (step == RetryState.Step.BACK_OFF) {
-            delayOperation(
-                    operation,
-                    Backoff.computeOverloadDelayNanos(
-                            operation.backoffCount++, delayedOperations.size(), ThreadLocalRandom.current()));
+            delayOperation(operation);
         } else {
             operation.failedEndpoints.add(endpoint);
             routeOperation(operation);
@@ -206,7 +203,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
             // A watcher must learn at once that no site can serve it.
             finishOperation(operation);
         } else {
-            delayOperation(operation, Backoff.computeDelayNanos(operation.backoffCount++, ThreadLocalRandom.current()));
+            delayOperation(operation);
         }
     }
 
@@ -219,9 +216,11 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
-    private void delayOperation(Operation operation, long backoffNanos) {
+    private void delayOperation(Operation operation) {
         operation.failedEndpoints.clear();
-        long delayNanos = Math.min(backoffNanos, operation.deadline.getRemainingNanos(System.nanoTime()));
+        long delayNanos = Math.min(
+                Backoff.computeDelayNanos(operation.backoffCount++, ThreadLocalRandom.current()),
+                operation.deadline.getRemainingNanos(System.nanoTime()));
         delayedOperations.add(operation);
         eventLoop.schedule(() -> resumeOperation(operation), delayNanos, TimeUnit.NANOSECONDS);
     }

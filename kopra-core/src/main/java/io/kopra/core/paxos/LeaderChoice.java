@@ -43,7 +43,9 @@ public final class LeaderChoice {
         if (!replica.hasRows()) {
             liveSites = SiteSets.remove(liveSites, ownSite);
         }
-        Placement placement = replica.getLatestPlacement();
+        // A placement in the tail may never commit, and may name only sites that have no rows yet.
+        Placement committed = replica.getState().getPlacement();
+        Placement placement = Placements.isAssigned(committed) ? committed : replica.getLatestPlacement();
         boolean isAssigned = Placements.isAssigned(placement);
         int candidates = preferSites(liveSites, isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL);
         candidates = preferSites(candidates, voters.getWritableSites(context.isDiskFull()));

@@ -32,7 +32,9 @@ not depend on the interval; G1 missed the goal, shrank the young generation, and
 | ZGC | 3,453, 3,652, 3,698 | 99.57, 99.65, 99.81% | 89.6, 88.1, 87.0 |
 
 G1 paused for about 16 ms every 2.5 s. A commit needs three nodes and has 25 ms of slack, so those pauses alone use up the 1%.
-I expected ZGC to cost 10%, for its barriers and uncompressed pointers; it costs 3%. ZGC is the default.
+I expected ZGC to cost 10%, for its barriers and uncompressed pointers; it costs 3%. I made ZGC the default everywhere,
+which was wrong: on two-core virtual machines it kept fewer transactions in budget than G1 (scale.md). ZGC is the default from
+four processors up.
 
 ## All five voters or the nearest majority
 

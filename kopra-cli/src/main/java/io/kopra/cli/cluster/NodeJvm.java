@@ -24,8 +24,11 @@ public record NodeJvm(long memoryBytes, int processorCount) {
     private static final long MAX_INITIAL_HEAP_BYTES = 3_072 * MIB;
     private static final double HEAP_FRACTION = 0.45;
 
-    /** Below this, a full collection is short, and ZGC's threads and tables would outweigh the heap. */
-    private static final long MIN_ZGC_HEAP_BYTES = 512 * MIB;
+    /** Below this, a full collection is short, and a concurrent collector's threads and tables would outweigh the heap. */
+    private static final long MIN_CONCURRENT_HEAP_BYTES = 512 * MIB;
+
+    /** With fewer, ZGC's concurrent threads take the event loop's core, which is worse than G1's pauses. */
+    private static final int MIN_ZGC_PROCESSORS = 4;
 
     /** Several local clusters run at once, so a node does not take all that a large machine has. */
     private static final long MAX_SHARED_MEMORY_BYTES = 6_144 * MIB;
@@ -54,7 +57,7 @@ public record NodeJvm(long memoryBytes, int processorCount) {
                 .forEach(match -> overrides.add(match.group()));
         long heapBytes = Math.clamp((long) (memoryBytes * HEAP_FRACTION), MIN_HEAP_BYTES, MAX_HEAP_BYTES);
         long initialHeapBytes = Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES);
-        boolean isHeapSmall = heapBytes < MIN_ZGC_HEAP_BYTES;
+        boolean isHeapSmall = heapBytes < MIN_CONCURRENT_HEAP_BYTES;
 
         List<String> options = new ArrayList<>(LIBRARY_OPTIONS);
         options.add("-XX:ActiveProcessorCount=" + processorCount);
@@ -68,10 +71,27 @@ public record NodeJvm(long memoryBytes, int processorCount) {
             options.add("-Xms%dm".formatted((isHeapSmall ? heapBytes / 4 : initialHeapBytes) / MIB));
         }
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            // G1 takes 3% less CPU, and its pauses put three times as many writes over budget (journal/speed.md).
-            options.add(isHeapSmall ? "-XX:+UseSerialGC" : "-XX:+UseZGC");
+            options.addAll(
+                    chooseCollectorOptions(heapBytes, overrides.stream().anyMatch(option -> option.startsWith("-Xm"))));
         }
         options.addAll(overrides);
+        return options;
+    }
+
+    /** journal/speed.md compares the collectors. */
+    private List<String> chooseCollectorOptions(long heapBytes, boolean isHeapOverridden) {
+        if (heapBytes < MIN_CONCURRENT_HEAP_BYTES) {
+            return List.of("-XX:+UseSerialGC");
+        }
+        if (processorCount >= MIN_ZGC_PROCESSORS) {
+            return List.of("-XX:+UseZGC");
+        }
+        // What survives a collection is the work in flight, so a smaller young generation would only copy it more
+        // often.
+        List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages"));
+        if (!isHeapOverridden) {
+            options.add("-Xmn%dm".formatted(Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES) * 2 / 5 / MIB));
+        }
         return options;
     }
 

@@ -31,7 +31,7 @@ status is checked at the position read, after the wait.
 | No `Invalidate` message | An `Accept` that a reader cannot append is marked and acknowledged as a mark. The leader's retry is an `Accept` with no entries, so it never sends 16 MiB twice |
 | A non-reader forwards the whole read | Asking for a position and reading locally costs the same round trip, and uses a cold cache. The quorum query remains for nodes without leases |
 | The grant rule is "acknowledges the last reply that granted" | "The previous reply" never holds when the round trip exceeds the request interval |
-| `Settled` doubles as the witnesses' commit notice | Two messages and two WAL records fewer for each commit. A watch at a witness site sees a commit one round trip later |
+| `Settled` doubles as the witnesses' commit notice | Two messages and two WAL records fewer for each commit. Witnesses now get most entries not at all (speed.md) |
 | Writes wait while a majority has been silent for 0.7 s | They can then be refused at 1.4 s, instead of being proposed and left unknown |
 
 `ReadPolicy.QUORUM` turns local reads off. It costs one round trip to a majority for each current read.

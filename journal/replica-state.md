@@ -34,6 +34,13 @@ A first sketch let the loop write to RocksDB before the WAL sync. That is wrong:
 WAL lost, the change list rebuilt from the WAL would omit it, and a later duplicate `Accept` would acknowledge an entry that
 no reader was ever told about. Hence the write-ahead rule, and the rule that every acknowledgement follows a fresh record.
 
+## Idle headers
+
+Replicas first stayed on the heap for as long as the cache had room, which made garbage collection the largest cost of a
+write (speed.md). They now leave it about 0.4 s after their last use. `HeaderCache` keeps a copy of each stored header in a
+128-byte slot off the heap. It is write-through. Keeping dirty headers there as well would save a header write only when a
+group is written twice in one redo window, and would need a second write-back path, so that was not built.
+
 ## One event loop for each node
 
 The starting design had a few loops in a node. Leases, the change list and the WAL are per node, so several loops would need

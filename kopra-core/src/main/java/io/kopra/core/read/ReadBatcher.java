@@ -29,8 +29,7 @@ final class ReadBatcher {
     /** Starts a read at the replica's commit position. */
     interface ReadStarter {
         /** Returns the part that runs on a worker, or null if {@code call} has been answered or passed on. */
-        @Nullable
-        ReadService.RowQuery startRead(Replica replica, PendingCall call);
+        ReadService.@Nullable RowQuery startRead(Replica replica, PendingCall call);
     }
 
     private static final class Batch {

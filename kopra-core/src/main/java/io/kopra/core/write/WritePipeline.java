@@ -198,18 +198,15 @@ public final class WritePipeline {
 
     private Placement takePlacementInput(
             Replica replica, VoterSet voters, PendingCall call, List<EvaluationJob.Input> inputs) {
-        CommitRequest commit = call.getRequest().getCommit();
         try {
-            Placement placement = policy.resolvePlacement(replica, voters, commit.getSetPlacement());
+            Placement placement = policy.resolvePlacement(
+                    replica, voters, call.getRequest().getCommit().getSetPlacement());
             addInput(inputs, call, null);
-            // A stale request may append a record of its refusal, which must not change the placement.
-            if (!commit.hasBasePosition() || commit.getBasePosition() == replica.getLastPosition()) {
-                return placement;
-            }
+            return placement;
         } catch (KopraException e) {
             addInput(inputs, call, e.getError());
+            return policy.choosePlacement(replica, voters);
         }
-        return policy.choosePlacement(replica, voters);
     }
 
     private void addInput(List<EvaluationJob.Input> inputs, PendingCall call, @Nullable RequestError refusal) {

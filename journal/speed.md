@@ -33,7 +33,7 @@ not depend on the interval; G1 missed the goal, shrank the young generation, and
 
 G1 paused for about 16 ms every 2.5 s. A commit needs three nodes and has 25 ms of slack, so those pauses alone use up the 1%.
 I expected ZGC to cost 10%, for its barriers and uncompressed pointers; it costs 3%. I made ZGC the default everywhere,
-which was wrong: on two-core virtual machines it kept fewer transactions in budget than G1 (scale.md). ZGC is the default from
+then took that back when a first comparison on two-core virtual machines favoured G1; a later one was a tie (scale.md). ZGC is the default from
 four processors up.
 
 ## All five voters or the nearest majority

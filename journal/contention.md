@@ -69,7 +69,8 @@ or b, while writes from other sites elected c.
 | A write may return to the site where it started | About 23; c also passes on the writes of other sites |
 | While the full sites change, a full site with rows leads unless another full site does (`LeaderChoice`) | 3, over 200 ms |
 
-The last rule has been checked in the simulator only. The move was not repeated on a real cluster.
+The last rule is not in the product. It is commit 28390cf, which was reverted because only its own test and 300 simulator seeds had
+run on it. The move was not repeated on a real cluster.
 
 ## Smaller changes
 

@@ -25,6 +25,7 @@ import io.kopra.verify.simulation.cluster.Violation;
 import io.kopra.verify.simulation.workload.Action;
 import io.kopra.verify.simulation.workload.Ledger;
 import io.kopra.verify.simulation.workload.SimulatedClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,9 @@ final class LivenessChecker {
 
     private static final int CONVERGENCE_TIMEOUT_LEASES = 60;
     private static final int QUIET_LEASES = 3;
+
+    /** An unused pin expires after 10 minutes on its node's clock, which may run 5% slow. */
+    private static final Duration PIN_EXPIRY = Duration.ofSeconds(632);
 
     private final Testbed testbed;
     private final SimulatedCluster cluster;
@@ -98,10 +102,12 @@ final class LivenessChecker {
                     activity);
         }
         groupIds.forEach(this::checkReplicas);
+        testbed.checker().checkQueuesDrained();
+        testbed.checker().checkAnswered(request -> !request.hasWatch());
         // A watch sends no messages while it waits for its timeout.
         scheduler.runUntil(
                 () -> !testbed.checker().hasPendingCalls(), (SimulatedClient.COPY_TIMEOUT_LEASES + 1) * leaseNanos);
-        testbed.checker().checkNothingPending();
+        testbed.checker().checkAnswered(_ -> true);
     }
 
     /** Reads every row of every group at every site, for the safety checks to compare with the model. */
@@ -118,6 +124,21 @@ final class LivenessChecker {
                                     .build())
                             .toList(),
                     () -> site);
+        }
+    }
+
+    /** Checks that an idle cluster closes every store snapshot, since an open one keeps obsolete rows on the disk. */
+    void checkSnapshotsClosed() {
+        scheduler.runFor(PIN_EXPIRY.toNanos());
+        for (Member member : cluster.getMembership().getLatestMap().getMembersList()) {
+            Machine machine = cluster.getMachine(member);
+            IntSupplier openCount = machine.getHardware().store::getOpenSnapshotCount;
+            requireTrue(
+                    scheduler.runUntil(() -> openCount.getAsInt() == 0, PROGRESS_TIMEOUT_LEASES * leaseNanos),
+                    "snapshot leak",
+                    "%s keeps %d store snapshots open",
+                    machine,
+                    openCount.getAsInt());
         }
     }
 

@@ -19,6 +19,9 @@ import java.util.TreeMap;
 final class Simulation {
     private static final int FAULT_PHASE_LEASES = 20;
 
+    /** The phase waits for pins to expire, which takes longer than all other phases together. */
+    private static final double IDLE_PHASE_PROBABILITY = 0.02;
+
     private final long seed;
     private final SeededRandom random;
     private final Testbed testbed;
@@ -91,6 +94,10 @@ final class Simulation {
             long divergedCount = machine.sumCounters().getOrDefault("diverged_groups", 0L);
             Violation.requireTrue(
                     divergedCount == 0, "replica checksum", "The scrubber of %s found a difference", machine);
+        }
+        if (random.drawChance(IDLE_PHASE_PROBABILITY)) {
+            observer.onNotice("idle phase");
+            liveness.checkSnapshotsClosed();
         }
     }
 

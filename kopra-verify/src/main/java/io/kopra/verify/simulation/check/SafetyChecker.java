@@ -174,14 +174,19 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         return !pendingCalls.isEmpty();
     }
 
-    /** Checks a cluster that has been healthy and idle for longer than any request's timeout. */
-    public void checkNothingPending() {
+    public void checkQueuesDrained() {
         queueChecker.checkDrained();
-        pendingCalls.forEach((requestId, call) -> {
-            throw new Violation(
-                    "one response",
-                    "%s never answered request %d on %s".formatted(call.machine, requestId, call.request.getGroupId()));
-        });
+    }
+
+    /** Checks that every request that {@code requestFilter} selects has had its response. */
+    public void checkAnswered(Predicate<Request> requestFilter) {
+        pendingCalls.forEach((requestId, call) -> Violation.requireTrue(
+                !requestFilter.test(call.request),
+                "one response",
+                "%s never answered request %d on %s",
+                call.machine,
+                requestId,
+                call.request.getGroupId()));
     }
 
     private GroupChecks getChecks(String groupId) {

@@ -2,6 +2,7 @@ package io.kopra.verify.simulation.cluster;
 
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
@@ -168,14 +169,21 @@ public final class MachineData {
 
     /** Sets the data aside and restarts the node, as the server does. */
     void handleDataLoss(String reason) {
-        // A node may read its removal from the system group before any other node has adopted that map.
-        Member member = ShardRecords.findMemberById(cluster.getMembership().getLatestMap(), getMemberId());
-        boolean isRetired = cluster.isRetiring(machine) && (member == null || member.getState() == MemberState.LEAVING);
-        if (isIntact() && !isRetired) {
+        if (isIntact() && !isRetired()) {
             throw new Violation(
                     "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));
         }
         cluster.getObserver().onNotice("%s sets its data aside: %s".formatted(machine, reason));
         wipeDisks().run();
+    }
+
+    /** A node may read its removal from the system group before any node has adopted that map, but not while it votes. */
+    private boolean isRetired() {
+        ShardMap shardMap = cluster.getMembership().getLatestMap();
+        Member member = ShardRecords.findMemberById(shardMap, getMemberId());
+        return cluster.isRetiring(machine)
+                && (member == null || member.getState() == MemberState.LEAVING)
+                && shardMap.getShardsList().stream()
+                        .noneMatch(shard -> shard.getMemberIds(machine.getSite()) == getMemberId());
     }
 }

@@ -47,7 +47,8 @@ class HistoryCheckTest {
     void acceptsValidHistory() {
         commitFirstAction();
         answerCall(submitRead(Consistency.CURRENT), createFirstReadResponse());
-        checker.checkNothingPending();
+        checker.checkQueuesDrained();
+        checker.checkAnswered(_ -> true);
         assertThat(checker.findPosition(GROUP_ID, action.id())).isEqualTo(1);
     }
 
@@ -138,7 +139,7 @@ class HistoryCheckTest {
     void rejectsMissingAndRepeatedResponses() {
         Call commit = submitCommit(action, null);
         chooseEntry(action, 1);
-        assertViolates("one response", checker::checkNothingPending);
+        assertViolates("one response", () -> checker.checkAnswered(request -> !request.hasWatch()));
         answerCall(commit, createAcknowledgement(1));
         assertViolates("one response", () -> answerCall(commit, createAcknowledgement(1)));
     }
@@ -146,9 +147,10 @@ class HistoryCheckTest {
     @Test
     void rejectsLostAndRepeatedMessages() {
         sendMessages(action);
-        assertViolates("queue exactly once", checker::checkNothingPending);
+        assertViolates("queue exactly once", checker::checkQueuesDrained);
         chooseEntry(action, 2);
-        checker.checkNothingPending();
+        checker.checkQueuesDrained();
+        checker.checkAnswered(_ -> true);
         assertViolates("queue exactly once", () -> chooseEntry(action, 3));
     }
 

@@ -63,7 +63,7 @@ public final class Campaign {
                     new TransientFaults(cluster, log, admin, seed),
                     new MemberFaults(cluster, log, members, sites.get(Math.floorMod(seed, sites.size()))));
             load.awaitTasks();
-            new RecoveryCheck(cluster, log, members, admin, seed).awaitRecovery(recoveryTimeout);
+            new RecoveryCheck(cluster::restartCrashedNodes, log, members, admin, seed).awaitRecovery(recoveryTimeout);
             recorder.finishHistory(recoveryTimeout);
             cluster.restartCrashedNodes();
         }

@@ -12,21 +12,47 @@ import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.client.AdminClient;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.verify.history.Guarantee;
+import io.kopra.verify.history.HistoryFile;
 import io.kopra.verify.history.record.Groups;
+import io.kopra.verify.history.record.Tasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until the cluster has repaired itself with no client's help, and then compares the replicas of every group. */
-record RecoveryCheck(FaultyCluster cluster, FaultLog log, MemberTracker members, AdminClient admin, long seed) {
+public final class RecoveryCheck {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
 
-    void awaitRecovery(Duration timeout) throws IOException, InterruptedException {
+    private final Tasks.Task checkProcesses;
+    private final FaultLog log;
+    private final MemberTracker members;
+    private final AdminClient admin;
+    private final long seed;
+
+    /** {@code checkProcesses} runs before each poll. */
+    RecoveryCheck(Tasks.Task checkProcesses, FaultLog log, MemberTracker members, AdminClient admin, long seed) {
+        this.checkProcesses = checkProcesses;
+        this.log = log;
+        this.members = members;
+        this.admin = admin;
+        this.seed = seed;
+    }
+
+    /** Returns the check of a cluster whose processes and faults the caller does not control. */
+    public static RecoveryCheck createForExistingCluster(
+            AdminClient admin, HistoryFile history, Consumer<String> progress) {
+        FaultLog log = new FaultLog(history, progress);
+        return new RecoveryCheck(() -> {}, log, new MemberTracker(admin, log), admin, history.getStart().seed());
+    }
+
+    /** Records a failure in the history if the cluster is not repaired within {@code timeout}. */
+    public void awaitRecovery(Duration timeout) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (String problem = findProblem(); problem != null; problem = findProblem()) {
             if (System.nanoTime() - deadlineNanos > 0) {
@@ -40,7 +66,7 @@ record RecoveryCheck(FaultyCluster cluster, FaultLog log, MemberTracker members,
     }
 
     private @Nullable String findProblem() throws IOException, InterruptedException {
-        cluster.restartCrashedNodes();
+        checkProcesses.runTask();
         View view = members.findView();
         if (view == null) {
             return "no node has the newest shard map";

@@ -2,9 +2,11 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.kopra.cli.campaign.RecoveryCheck;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
+import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
 import io.kopra.verify.history.HistoryFile;
 import io.kopra.verify.history.record.Recorder;
@@ -43,6 +45,12 @@ final class RecordCommand implements KopraCommand {
     @Option(names = "--output", paramLabel = "FILE", required = true, description = "The history to create.")
     Path outputFile = Path.of("");
 
+    @Option(
+            names = "--check-replicas",
+            description =
+                    "After the load, also require full replication and equal replicas. It needs an admin certificate.")
+    boolean checksReplicas;
+
     @Mixin
     RecordingOptions recording = new RecordingOptions();
 
@@ -56,6 +64,12 @@ final class RecordCommand implements KopraCommand {
                 Recorder recorder = new Recorder(
                         config, List.copyOf(sites.isEmpty() ? knownSites : new TreeSet<>(sites)), history)) {
             recorder.runWorkload(recording.duration, recording.operationsPerSecond, terminal::printProgress);
+            if (checksReplicas) {
+                try (AdminClient admin = new AdminClient(config)) {
+                    RecoveryCheck.createForExistingCluster(admin, history, terminal::printProgress)
+                            .awaitRecovery(recording.recoveryTimeout);
+                }
+            }
             terminal.printProgress("Reading every group");
             recorder.finishHistory(recording.recoveryTimeout);
         }

@@ -16,7 +16,7 @@ final class KopraSetup {
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         String port = arguments[1];
-        CertificateAuthority authority = CertificateAuthority.create(directory.resolve("certificates"), VALIDITY);
+        CertificateAuthority authority = CertificateAuthority.createAuthority(directory.resolve("certificates"), VALIDITY);
         Map<String, List<String>> seeds = new LinkedHashMap<>();
         Map<String, Map<String, String>> dialAddresses = new LinkedHashMap<>();
         for (int site = 1; site <= SITE_NAMES.size(); site++) {

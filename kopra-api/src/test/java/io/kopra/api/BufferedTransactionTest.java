@@ -37,6 +37,9 @@ class BufferedTransactionTest {
         assertThat(transaction.scanRowsInReverse(KEY.getPrefixRange(), 3))
                 .extracting(row -> Key.fromBytes(row.getKey()).getLong(1))
                 .containsExactly(4L, 3L, 2L);
+        assertThat(transaction.iterateRowsInReverse(KEY.getPrefixRange()))
+                .extracting(row -> Key.fromBytes(row.getKey()).getLong(1))
+                .containsExactly(4L, 3L, 2L, 1L, 0L);
     }
 
     @Test

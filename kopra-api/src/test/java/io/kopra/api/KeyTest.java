@@ -66,6 +66,14 @@ class KeyTest {
     }
 
     @Test
+    void returnsElementsByType() {
+        Key key = Key.fromElements("a", 7, new byte[] {0, 1});
+        assertThat(key.getString(0)).isEqualTo("a");
+        assertThat(key.getLong(1)).isEqualTo(7);
+        assertThat(key.getByteString(2)).isEqualTo(ByteString.fromHex("0001"));
+    }
+
+    @Test
     void namesInvalidElements() {
         assertThatThrownBy(() -> Key.fromElements("a", 1.5)).hasMessageContaining("element 1 is java.lang.Double");
         assertThatThrownBy(() -> Key.fromElements("\ud800")).hasMessageContaining("unpaired surrogate");

@@ -109,7 +109,7 @@ class DeploymentTest {
 
     private void startNodes(String... names) throws Exception {
         for (String name : names) {
-            NodeConfig config = NodeConfig.load(directory.resolve("nodes", name, "node.yaml"));
+            NodeConfig config = NodeConfig.loadFile(directory.resolve("nodes", name, "node.yaml"));
             servers.put(
                     name,
                     NodeServer.start(

@@ -27,7 +27,7 @@ class NodeProcessTest {
             Thread.ofPlatform().name("failing-thread").start(() -> {
                 throw new AssertionError("first line\nsecond line " + new Scanner(System.in, UTF_8).nextLine());
             });
-            NodeProcess.run(NodeConfig.load(Path.of(arguments[0])));
+            NodeProcess.run(NodeConfig.loadFile(Path.of(arguments[0])));
         }
     }
 

@@ -67,7 +67,7 @@ class NodeServerTest {
 
     @BeforeEach
     void createAuthority() throws IOException {
-        authority = CertificateAuthority.create(directory.resolve("certificates"), ONE_DAY);
+        authority = CertificateAuthority.createAuthority(directory.resolve("certificates"), ONE_DAY);
     }
 
     @AfterEach

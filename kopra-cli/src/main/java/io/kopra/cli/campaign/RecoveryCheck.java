@@ -48,7 +48,12 @@ public final class RecoveryCheck {
     public static RecoveryCheck createForExistingCluster(
             AdminClient admin, HistoryFile history, Consumer<String> progress) {
         FaultLog log = new FaultLog(history, progress);
-        return new RecoveryCheck(() -> {}, log, new MemberTracker(admin, log), admin, history.getStart().seed());
+        return new RecoveryCheck(
+                () -> {},
+                log,
+                new MemberTracker(admin, log),
+                admin,
+                history.getStart().seed());
     }
 
     /** Records a failure in the history if the cluster is not repaired within {@code timeout}. */

@@ -153,7 +153,7 @@ record ClusterDirectory(Path root) {
     private void writeNodeConfig(ClusterState state, LocalNode node) throws IOException {
         Path file = getNodeConfigFile(node.name());
         NodeConfig.Builder builder = Files.exists(file)
-                ? NodeConfig.load(file).toBuilder()
+                ? NodeConfig.loadFile(file).toBuilder()
                 : NodeConfig.newBuilder(node.name(), state.getAddress(node), getDataDirectory(node.name()));
         long storageMemoryBytes = (long) (state.computeNodeJvm().memoryBytes() * STORAGE_MEMORY_FRACTION);
         builder.setTls(getCertificates().ensureNodeCertificate(node.name(), List.of(PortPlan.HOST, "localhost")))

@@ -15,10 +15,8 @@ import io.kopra.cli.framework.ExitStatus;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "bench", description = "Run a workload against a cluster, and verify its answers.")
@@ -26,20 +24,15 @@ public final class BenchCommand implements KopraCommand {
     @Parameters(paramLabel = "WORKLOAD", description = "${COMPLETION-CANDIDATES}.")
     WorkloadKind workload = WorkloadKind.MAIL;
 
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            defaultValue = "${env:KOPRA_CONFIG}",
-            description = "The client configuration. Default: KOPRA_CONFIG.")
-    @Nullable
-    Path configFile;
+    @Mixin
+    ConfigOption configOption = new ConfigOption();
 
     @Mixin
     BenchOptions options = new BenchOptions();
 
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
-        Path file = ConnectionOptions.requireConfigFile(configFile);
+        Path file = configOption.requireFile();
         BenchRunner runner = new BenchRunner(workload, options, new BenchProgress(terminal));
         LocalCluster cluster = new LocalCluster(file.toAbsolutePath().resolveSibling(""));
         try (LocalSiteCutter cutter = new LocalSiteCutter(cluster, terminal)) {

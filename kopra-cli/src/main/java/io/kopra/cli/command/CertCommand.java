@@ -85,7 +85,7 @@ public final class CertCommand {
     static final class CreateCa extends CertificateCommand {
         @Override
         TlsFiles writeCertificate() throws IOException {
-            CertificateAuthority.create(directory, getValidity(CertificateAuthority.AUTHORITY_NAME));
+            CertificateAuthority.createAuthority(directory, getValidity(CertificateAuthority.AUTHORITY_NAME));
             return CertificateAuthority.getTlsFiles(directory, CertificateAuthority.AUTHORITY_NAME);
         }
     }
@@ -101,7 +101,7 @@ public final class CertCommand {
 
         @Override
         TlsFiles writeCertificate() throws IOException {
-            return CertificateAuthority.load(directory).issueNodeCertificate(name, hosts, getValidity(name));
+            return CertificateAuthority.loadAuthority(directory).issueNodeCertificate(name, hosts, getValidity(name));
         }
     }
 
@@ -109,7 +109,7 @@ public final class CertCommand {
     static final class CreateAdmin extends NamedCertificateCommand {
         @Override
         TlsFiles writeCertificate() throws IOException {
-            return CertificateAuthority.load(directory).issueAdminCertificate(name, getValidity(name));
+            return CertificateAuthority.loadAuthority(directory).issueAdminCertificate(name, getValidity(name));
         }
     }
 
@@ -123,7 +123,8 @@ public final class CertCommand {
 
         @Override
         TlsFiles writeCertificate() throws IOException {
-            return CertificateAuthority.load(directory).issueClientCertificate(name, groupPrefix, getValidity(name));
+            return CertificateAuthority.loadAuthority(directory)
+                    .issueClientCertificate(name, groupPrefix, getValidity(name));
         }
     }
 
@@ -131,7 +132,7 @@ public final class CertCommand {
     static final class Renew extends NamedCertificateCommand {
         @Override
         TlsFiles writeCertificate() throws IOException {
-            return CertificateAuthority.load(directory).renewCertificate(name, getValidity(name));
+            return CertificateAuthority.loadAuthority(directory).renewCertificate(name, getValidity(name));
         }
     }
 }

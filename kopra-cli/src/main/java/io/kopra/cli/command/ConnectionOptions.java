@@ -5,24 +5,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AsyncKopraClient;
 import io.kopra.client.ClientConfig;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that connects to a cluster, as a picocli mixin. */
 public final class ConnectionOptions {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            defaultValue = "${env:KOPRA_CONFIG}",
-            description = "The client configuration. Default: KOPRA_CONFIG.")
-    @Nullable
-    Path configFile;
+    @Mixin
+    ConfigOption configOption = new ConfigOption();
 
     @Option(names = "--site", paramLabel = "SITE", description = "Where the client is. Default: from --config.")
     @Nullable
@@ -32,15 +27,8 @@ public final class ConnectionOptions {
     @Nullable
     Duration timeout;
 
-    static Path requireConfigFile(@Nullable Path configFile) {
-        if (configFile == null) {
-            throw new IllegalArgumentException("Name the client configuration with --config FILE or KOPRA_CONFIG");
-        }
-        return configFile;
-    }
-
     public ClientConfig loadConfig() {
-        ClientConfig config = ClientConfig.loadFile(requireConfigFile(configFile));
+        ClientConfig config = ClientConfig.loadFile(configOption.requireFile());
         if (site == null) {
             return config;
         }

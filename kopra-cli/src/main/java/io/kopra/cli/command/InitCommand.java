@@ -37,7 +37,7 @@ public final class InitCommand implements KopraCommand {
     public CommandResult runCommand(Terminal terminal) throws Exception {
         ClientConfig config = connection.loadConfig();
         var layout = new ClusterInitializer.Layout(config.seeds(), witnessOnlySites, shardCount);
-        Path progressFile = Path.of(connection.configFile + ".init.json");
+        Path progressFile = Path.of(connection.configOption.requireFile() + ".init.json");
         try (AdminClient admin = new AdminClient(config)) {
             ClusterInitializer.Result result =
                     new ClusterInitializer(admin, layout, progressFile, connection.getTimeout()).initializeCluster();

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,13 +26,8 @@ import picocli.CommandLine.Option;
         description =
                 "Load an existing cluster and record every call, for `verify history`. Recorders with one seed share their groups, so a new run needs a new seed.")
 final class RecordCommand implements KopraCommand {
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            defaultValue = "${env:KOPRA_CONFIG}",
-            description = "The client configuration. Default: KOPRA_CONFIG.")
-    @Nullable
-    Path configFile;
+    @Mixin
+    ConfigOption configOption = new ConfigOption();
 
     @Option(
             names = "--site",
@@ -57,7 +51,7 @@ final class RecordCommand implements KopraCommand {
     @Override
     public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
         recording.checkValues();
-        ClientConfig config = ClientConfig.loadFile(ConnectionOptions.requireConfigFile(configFile));
+        ClientConfig config = ClientConfig.loadFile(configOption.requireFile());
         Set<String> knownSites = config.seeds().keySet();
         checkArgument(knownSites.containsAll(sites), "Unknown --site in %s; the sites are %s", sites, knownSites);
         try (HistoryFile history = new HistoryFile(outputFile, recording.seed);

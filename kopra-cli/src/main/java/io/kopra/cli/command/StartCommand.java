@@ -22,7 +22,7 @@ public final class StartCommand implements KopraCommand {
 
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
-        NodeConfig config = NodeConfig.load(configFile);
+        NodeConfig config = NodeConfig.loadFile(configFile);
         checkArgument(
                 allowsInsecure == (config.network().tls() == null),
                 "--insecure and `insecure: true` in %s require each other; without TLS, anyone who reaches the port has full access",

@@ -24,8 +24,8 @@ public record CertificateDirectory(Path directory, Duration validity) {
 
     private CertificateAuthority ensureAuthority() throws IOException {
         return hasCertificate(CertificateAuthority.AUTHORITY_NAME)
-                ? CertificateAuthority.load(directory)
-                : CertificateAuthority.create(directory, CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
+                ? CertificateAuthority.loadAuthority(directory)
+                : CertificateAuthority.createAuthority(directory, CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
     }
 
     private TlsFiles getFiles(String name) {

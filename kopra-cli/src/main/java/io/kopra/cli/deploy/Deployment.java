@@ -76,7 +76,8 @@ public record Deployment(Path root) {
 
     private void requireUnchangedAddress(HostsFile.Node node) {
         Path file = getNodeConfigFile(node);
-        String address = Files.exists(file) ? NodeConfig.load(file).network().address() : node.address();
+        String address =
+                Files.exists(file) ? NodeConfig.loadFile(file).network().address() : node.address();
         if (!address.equals(node.address())) {
             throw new CommandException(
                     "CLUSTER_MISMATCH",

@@ -215,12 +215,12 @@ class SingleSiteTest {
                     .as(name)
                     .isTrue();
         }
-        NodeConfig otherConfig = NodeConfig.load(otherCluster.getNodeConfigFile("a1"));
+        NodeConfig otherConfig = NodeConfig.loadFile(otherCluster.getNodeConfigFile("a1"));
         Path mixedConfigFile = directory.resolve("mixed.yaml");
         NodeConfig.newBuilder(
                         "a1", cluster.getAddress(cluster.getNodes().getFirst()), otherCluster.getDataDirectory("a1"))
                 .setListenAddress(otherConfig.network().listenAddress())
-                .setTls(NodeConfig.load(cluster.getNodeConfigFile("a1"))
+                .setTls(NodeConfig.loadFile(cluster.getNodeConfigFile("a1"))
                         .network()
                         .tls())
                 .build()

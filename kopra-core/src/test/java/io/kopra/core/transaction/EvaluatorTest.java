@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Counters;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -79,6 +80,23 @@ class EvaluatorTest {
                                 .setGet(prefix.appendElements(7L).bytes()))
                         .getValue())
                 .isEqualTo(VALUE);
+    }
+
+    @Test
+    void storesAnAllocatedNumberAsACounter() {
+        TestGroup group = new TestGroup();
+        ByteString copyKey = Key.fromElements("copy").bytes();
+        ConditionalWrite write = new ConditionalWriteBuilder()
+                .addLong(KEY, 7)
+                .putTemplate(
+                        List.of(ConditionalWriteBuilder.createLiteralPart(copyKey)),
+                        List.of(ConditionalWriteBuilder.createCounterPart(0)))
+                .build();
+
+        group.submitCall(createCall(createCommit().setConditionalWrite(write)));
+
+        assertThat(group.executeQuery(Query.newBuilder().setGet(copyKey)).getValue())
+                .isEqualTo(Counters.encodeCounter(7));
     }
 
     @Test

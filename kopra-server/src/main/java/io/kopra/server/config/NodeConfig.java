@@ -54,7 +54,7 @@ public record NodeConfig(
     public record ProtocolConfig(Timing timing, ReadPolicy readPolicy, Duration iterationInterval) {}
 
     /** Throws {@link io.kopra.client.config.ConfigException} if the file is unreadable or invalid. */
-    public static NodeConfig load(Path file) {
+    public static NodeConfig loadFile(Path file) {
         return NodeConfigFile.readConfig(file);
     }
 

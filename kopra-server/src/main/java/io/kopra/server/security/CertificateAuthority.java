@@ -65,7 +65,7 @@ public final class CertificateAuthority {
     }
 
     /** Creates an authority in {@code directory}, which must not hold one. */
-    public static CertificateAuthority create(Path directory, Duration validity) throws IOException {
+    public static CertificateAuthority createAuthority(Path directory, Duration validity) throws IOException {
         X500Principal subject = new X500Principal("CN=Kopra CA " + Long.toHexString(RANDOM.nextLong()));
         CertificateAuthority authority = new CertificateAuthority(directory, subject, generateKeyPair());
         authority.createFiles(
@@ -79,7 +79,7 @@ public final class CertificateAuthority {
         return authority;
     }
 
-    public static CertificateAuthority load(Path directory) throws IOException {
+    public static CertificateAuthority loadAuthority(Path directory) throws IOException {
         TlsFiles files = getTlsFiles(directory, AUTHORITY_NAME);
         X509Certificate certificate = PemFiles.readCertificates(files.certificate())[0];
         KeyPair keys = new KeyPair(certificate.getPublicKey(), PemFiles.readPrivateKey(files.key()));

@@ -67,7 +67,7 @@ class NodeConfigTest {
 
         expected.writeFile(directory.resolve("node.yaml"));
 
-        assertThat(NodeConfig.load(directory.resolve("node.yaml"))).isEqualTo(expected);
+        assertThat(NodeConfig.loadFile(directory.resolve("node.yaml"))).isEqualTo(expected);
         assertThat(expected.toBuilder().build()).isEqualTo(expected);
     }
 
@@ -95,6 +95,6 @@ class NodeConfigTest {
     }
 
     private NodeConfig loadText(String text) throws IOException {
-        return NodeConfig.load(Files.writeString(directory.resolve("node.yaml"), text));
+        return NodeConfig.loadFile(Files.writeString(directory.resolve("node.yaml"), text));
     }
 }

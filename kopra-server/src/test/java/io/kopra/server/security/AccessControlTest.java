@@ -49,7 +49,7 @@ class AccessControlTest {
 
     @BeforeEach
     void startServer() throws IOException {
-        authority = CertificateAuthority.create(directory, ONE_DAY);
+        authority = CertificateAuthority.createAuthority(directory, ONE_DAY);
         nodeFiles = authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY);
         tls = new NodeTls(nodeFiles);
         server = new StubServer(Fixtures.findFreeAddress(), tls.getServerContext());
@@ -169,7 +169,7 @@ class AccessControlTest {
 
     /** Returns another authority's admin certificate, for a client that trusts the server. */
     private TlsFiles issueForeignCertificate() throws IOException {
-        TlsFiles files = CertificateAuthority.create(directory.resolve("other"), ONE_DAY)
+        TlsFiles files = CertificateAuthority.createAuthority(directory.resolve("other"), ONE_DAY)
                 .issueAdminCertificate("admin", ONE_DAY);
         return new TlsFiles(nodeFiles.ca(), files.certificate(), files.key());
     }

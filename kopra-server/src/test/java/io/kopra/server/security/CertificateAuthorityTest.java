@@ -29,7 +29,7 @@ class CertificateAuthorityTest {
 
     @BeforeEach
     void createAuthority() throws IOException {
-        authority = CertificateAuthority.create(directory, ONE_DAY);
+        authority = CertificateAuthority.createAuthority(directory, ONE_DAY);
     }
 
     @Test
@@ -57,7 +57,7 @@ class CertificateAuthorityTest {
         assertThatThrownBy(() -> authority.issueAdminCertificate("admin", ONE_DAY))
                 .hasMessageContaining("already exists");
         assertThatThrownBy(() -> authority.issueAdminCertificate("ca", ONE_DAY)).hasMessageContaining("already exists");
-        assertThatThrownBy(() -> CertificateAuthority.create(directory, ONE_DAY))
+        assertThatThrownBy(() -> CertificateAuthority.createAuthority(directory, ONE_DAY))
                 .hasMessageContaining("already exists");
     }
 
@@ -73,8 +73,8 @@ class CertificateAuthorityTest {
         X509Certificate original = readCertificate(files);
         NodeTls tls = new NodeTls(files);
 
-        CertificateAuthority.load(directory).renewCertificate("a1", Duration.ofDays(10));
-        CertificateAuthority.load(directory).renewCertificate("ca", Duration.ofDays(20));
+        CertificateAuthority.loadAuthority(directory).renewCertificate("a1", Duration.ofDays(10));
+        CertificateAuthority.loadAuthority(directory).renewCertificate("ca", Duration.ofDays(20));
         tls.reloadFiles();
 
         assertThat(readCertificate(files).getSubjectAlternativeNames())
@@ -99,7 +99,7 @@ class CertificateAuthorityTest {
         TlsFiles node = authority.issueNodeCertificate("a1", HOSTS, ONE_DAY);
         TlsFiles admin = authority.issueAdminCertificate("admin", ONE_DAY);
         TlsFiles expired = authority.issueNodeCertificate("a2", HOSTS, Duration.ofMinutes(-1));
-        TlsFiles foreign = CertificateAuthority.create(directory.resolve("other"), ONE_DAY)
+        TlsFiles foreign = CertificateAuthority.createAuthority(directory.resolve("other"), ONE_DAY)
                 .issueNodeCertificate("a1", HOSTS, ONE_DAY);
 
         assertThatThrownBy(() -> new NodeTls(admin)).hasMessageContaining("has role ADMIN, expected NODE");

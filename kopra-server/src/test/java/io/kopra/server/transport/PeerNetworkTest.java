@@ -40,7 +40,7 @@ class PeerNetworkTest {
     @BeforeEach
     void startNodes(@TempDir Path directory) throws IOException {
         Duration validity = Duration.ofDays(1);
-        tls = new NodeTls(CertificateAuthority.create(directory, validity)
+        tls = new NodeTls(CertificateAuthority.createAuthority(directory, validity)
                 .issueNodeCertificate("node", List.of("peer.invalid", "127.0.0.1"), validity));
         sender = new StubServer(Fixtures.findFreeAddress(), null);
         receiver = new StubServer(Fixtures.findFreeAddress(), tls.getServerContext());

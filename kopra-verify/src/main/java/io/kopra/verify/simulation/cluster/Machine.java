@@ -81,7 +81,7 @@ public final class Machine {
         Runnable release = downtime.addHold();
         if (process != null) {
             process.readCounters().forEach((counter, count) -> endedProcessCounters.merge(counter, count, Long::sum));
-            process.terminate();
+            process.stopTasks();
             process = null;
             hardware.store.discardUnflushedWrites(cluster.getRandom());
             cluster.getObserver().onProcessStopped(this);

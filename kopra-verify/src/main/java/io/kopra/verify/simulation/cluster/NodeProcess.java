@@ -115,7 +115,7 @@ final class NodeProcess implements Workers {
         });
     }
 
-    void terminate() {
+    void stopTasks() {
         isAlive = false;
     }
 

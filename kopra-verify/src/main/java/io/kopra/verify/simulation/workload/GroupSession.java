@@ -45,15 +45,15 @@ final class GroupSession {
     }
 
     void readCurrent(int site) {
-        read(site, drawRead(Consistency.CURRENT), _ -> {});
+        sendRead(site, drawRead(Consistency.CURRENT), _ -> {});
     }
 
     void readSnapshot(int site) {
-        read(site, drawRead(Consistency.SNAPSHOT), _ -> {});
+        sendRead(site, drawRead(Consistency.SNAPSHOT), _ -> {});
     }
 
     void readAtKnownPosition(int site) {
-        read(
+        sendRead(
                 site,
                 drawRead(random.nextBoolean() ? Consistency.AT_LEAST : Consistency.EXACT)
                         .setPosition(knownPosition),
@@ -61,7 +61,7 @@ final class GroupSession {
     }
 
     void readPinned(int site) {
-        read(
+        sendRead(
                 site,
                 drawRead(Consistency.CURRENT).setCreatesPin(true),
                 response -> continuePinnedRead(site, response.getPinId()));
@@ -77,12 +77,12 @@ final class GroupSession {
 
     void callProcedure(int site) {
         Action action = workload.drawAction(knownCount, true);
-        commit(site, createCommit(action.id()).setProcedureCall(action.encodeProcedureCall()), _ -> {});
+        sendCommit(site, createCommit(action.id()).setProcedureCall(action.encodeProcedureCall()), _ -> {});
     }
 
     void writeConditionally(int site) {
         Action action = workload.drawAction(knownCount, true);
-        commit(site, createCommit(action.id()).setConditionalWrite(action.encodeConditionalWrite()), _ -> {});
+        sendCommit(site, createCommit(action.id()).setConditionalWrite(action.encodeConditionalWrite()), _ -> {});
     }
 
     void setPlacement(int site) {
@@ -96,37 +96,37 @@ final class GroupSession {
         SetPlacement.Builder placement = SetPlacement.newBuilder()
                 .setHomeSite(fullSites.getFirst())
                 .addAllFullSites(random.drawChance(0.2) ? List.of() : fullSites);
-        commit(site, createCommit(workload.allocateId()).setSetPlacement(placement), _ -> {});
+        sendCommit(site, createCommit(workload.allocateId()).setSetPlacement(placement), _ -> {});
     }
 
     void deleteGroup(int site) {
-        commit(site, createCommit(workload.allocateId()).setDeleteGroup(DeleteGroup.getDefaultInstance()), _ -> {});
+        sendCommit(site, createCommit(workload.allocateId()).setDeleteGroup(DeleteGroup.getDefaultInstance()), _ -> {});
     }
 
     void resolveDeadLetter(int site) {
         ReadRequest.Builder request = Ledger.createRead(Consistency.SNAPSHOT)
                 .addQueries(
                         Query.newBuilder().setScanDeadLetters(Scan.newBuilder().setLimit(4)));
-        read(site, request, response -> {
+        sendRead(site, request, response -> {
             List<Row> deadLetters = response.getResultsList().getLast().getRowsList();
             if (!deadLetters.isEmpty()) {
                 ResolveDeadLetter.Builder resolution = ResolveDeadLetter.newBuilder()
                         .setDeadLetterId(random.drawElement(deadLetters).getKey())
                         .setIsDiscarded(random.drawChance(0.3));
-                commit(site, createCommit(workload.allocateId()).setResolveDeadLetter(resolution), _ -> {});
+                sendCommit(site, createCommit(workload.allocateId()).setResolveDeadLetter(resolution), _ -> {});
             }
         });
     }
 
     private void attemptOptimisticCommit(int site, boolean requestsTurn, long turnId, int attemptCount) {
-        read(site, Ledger.createRead(Consistency.CURRENT), readResponse -> {
+        sendRead(site, Ledger.createRead(Consistency.CURRENT), readResponse -> {
             Action action = workload.drawAction(knownCount, false);
             CommitRequest.Builder request = createCommit(action.id())
                     .setWrites(action.encodeWrites(Ledger.decodeCount(readResponse) + 1))
                     .setBasePosition(readResponse.getPosition())
                     .setRequestsTurn(requestsTurn)
                     .setTurnId(turnId);
-            commit(site, request, response -> {
+            sendCommit(site, request, response -> {
                 if (response.getError().getCode() == ErrorCode.STALE_POSITION && attemptCount > 1) {
                     attemptOptimisticCommit(
                             site, requestsTurn, response.getError().getTurnId(), attemptCount - 1);
@@ -138,7 +138,7 @@ final class GroupSession {
     private void continuePinnedRead(int site, long pinId) {
         workload.scheduleFollowUp(() -> {
             boolean isLast = random.drawChance(0.4);
-            read(site, drawRead(Consistency.PINNED).setPinId(pinId).setReleasesPin(isLast), _ -> {
+            sendRead(site, drawRead(Consistency.PINNED).setPinId(pinId).setReleasesPin(isLast), _ -> {
                 if (!isLast) {
                     continuePinnedRead(site, pinId);
                 }
@@ -178,7 +178,7 @@ final class GroupSession {
                 : commit;
     }
 
-    private void read(int site, ReadRequest.Builder read, Consumer<Response> onSuccess) {
+    private void sendRead(int site, ReadRequest.Builder read, Consumer<Response> onSuccess) {
         execute(site, Request.newBuilder().setRead(read), response -> {
             if (!response.hasError()) {
                 knownCount = Ledger.decodeCount(response);
@@ -188,7 +188,7 @@ final class GroupSession {
     }
 
     /** A read at another site right after a commit is the most likely one to be stale. */
-    private void commit(int site, CommitRequest.Builder commit, Consumer<Response> onResponse) {
+    private void sendCommit(int site, CommitRequest.Builder commit, Consumer<Response> onResponse) {
         execute(site, Request.newBuilder().setCommit(commit), response -> {
             if (!response.hasError() && random.drawChance(0.3)) {
                 readCurrent(drawSite());

@@ -1,6 +1,7 @@
 package io.kopra.api;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.RequestError;
 
 /** A request failed with a {@link RequestError}. */
@@ -20,6 +21,13 @@ public class KopraException extends RuntimeException {
 
     public static RequestError createError(ErrorCode code, String message) {
         return RequestError.newBuilder().setCode(code).setMessage(message).build();
+    }
+
+    /** Returns the {@code OVERLOADED} error of a node that cannot keep up, whichever group the request is for. */
+    public static RequestError createNodeOverloadError(String message) {
+        return createError(ErrorCode.OVERLOADED, message).toBuilder()
+                .setOverloadScope(OverloadScope.OVERLOAD_SCOPE_NODE)
+                .build();
     }
 
     public RequestError getError() {

@@ -11,8 +11,10 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.netty.channel.EventLoop;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,6 +41,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     // Used only on the event loop.
     private final Router router;
     private final CommitThrottle throttle;
+    private final Map<NodeEndpoint, NodeWindows> windowsByEndpoint = new HashMap<>();
     private final Set<Operation> delayedOperations = new HashSet<>();
     private long nextShardMapFetchNanos = System.nanoTime();
 
@@ -109,6 +112,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
                 router.getEndpoints().forEach(endpoint -> endpoint.close("the client is closed"));
                 List.copyOf(delayedOperations).forEach(this::resumeOperation);
                 throttle.releaseAllOperations();
+                windowsByEndpoint.values().forEach(NodeWindows::releaseAllOperations);
                 channels.stopEventLoop();
             });
         }
@@ -116,6 +120,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     @Override
     public void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step) {
+        getWindows(endpoint).releaseSlot(operation, step);
         if (step == RetryState.Step.FINISH) {
             finishOperation(operation);
             throttle.handleAnswer(operation);
@@ -124,11 +129,11 @@ final class Dispatcher implements NodeEndpoint.Listener {
         } else if (step == RetryState.Step.THROTTLE) {
             operation.failedEndpoints.clear();
             throttle.handleRefusal(operation);
-        } else if (step == RetryState.Step.BACK_OFF) {
-            delayOperation(operation);
-        } else {
+        } else if (step == RetryState.Step.TRY_NEXT_NODE) {
             operation.failedEndpoints.add(endpoint);
             routeOperation(operation);
+        } else {
+            delayOperation(operation);
         }
     }
 
@@ -207,12 +212,21 @@ final class Dispatcher implements NodeEndpoint.Listener {
         }
     }
 
-    private static boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {
+    private boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {
         boolean isUsable = endpoint.getSuspicionCause() == null && !operation.failedEndpoints.contains(endpoint);
-        if (isUsable) {
+        if (isUsable && getWindows(endpoint).tryAcquireSlot(operation)) {
             endpoint.sendOperation(operation);
         }
         return isUsable;
+    }
+
+    private NodeWindows getWindows(NodeEndpoint endpoint) {
+        NodeWindows windows = windowsByEndpoint.get(endpoint);
+        if (windows == null) {
+            windows = new NodeWindows(eventLoop, this::routeOperation, this::finishOperation);
+            windowsByEndpoint.put(endpoint, windows);
+        }
+        return windows;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.

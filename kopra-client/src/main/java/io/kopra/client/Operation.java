@@ -5,6 +5,7 @@ import io.kopra.api.proto.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One request from submission to completion. After submission, only the event loop uses it. */
 final class Operation {
@@ -17,6 +18,15 @@ final class Operation {
     final List<NodeEndpoint> failedEndpoints = new ArrayList<>();
 
     int backoffCount;
+
+    /** The window in which the outstanding copy has a slot. */
+    @Nullable
+    RequestWindow window;
+
+    boolean hasWaitedForSlot;
+
+    /** The last copy was forwarded to an overloaded node. */
+    boolean isRefusedRemotely;
 
     /** When the outstanding copy counts as lost. */
     long responseDueNanos;

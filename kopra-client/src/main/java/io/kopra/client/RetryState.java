@@ -22,7 +22,11 @@ public final class RetryState {
         /** Send the next copy after a delay. */
         BACK_OFF,
         /** Like {@link #BACK_OFF}, and also delays the group's other commits. */
-        THROTTLE
+        THROTTLE,
+        /** Like {@link #BACK_OFF}, and also limits the other requests to the node. */
+        THROTTLE_NODE,
+        /** Like {@link #BACK_OFF}, and also limits the retries of the other requests that the node forwards. */
+        THROTTLE_REMOTE_NODE
     }
 
     /** A replacement id is this much newer than the group's floor, which rises while the retry is in flight. */
@@ -65,13 +69,12 @@ public final class RetryState {
             case PERMISSION_DENIED -> finish(newResponse);
             case NO_MAJORITY -> retry(newResponse, 2, Step.TRY_NEXT_NODE);
             case UNAVAILABLE -> retry(newResponse, 1, Step.TRY_NEXT_NODE);
-            case OVERLOADED, DISK_FULL -> {
+            case OVERLOADED -> {
                 adoptPin(newResponse.getPinId());
-                // A full disk accepts deletes, which must not wait behind the refused commits.
-                boolean isThrottled =
-                        request.hasCommit() && newResponse.getError().getCode() == ErrorCode.OVERLOADED;
-                yield retry(newResponse, 2, isThrottled ? Step.THROTTLE : Step.BACK_OFF);
+                yield retry(newResponse, 2, selectOverloadStep(newResponse.getError()));
             }
+            // A full disk accepts deletes, which must not wait behind the refused commits.
+            case DISK_FULL -> retry(newResponse, 2, Step.BACK_OFF);
             case PROCEDURE_TIMEOUT -> hasUndecidedCopy ? retry(newResponse, 2, Step.BACK_OFF) : finish(newResponse);
             // Sites retain different amounts of log, but a pin exists on one node only.
             case POSITION_TOO_OLD ->
@@ -120,10 +123,22 @@ public final class RetryState {
         return Response.newBuilder().setError(error).build();
     }
 
+    boolean hasUndecidedCopy() {
+        return hasUndecidedCopy;
+    }
+
     /** Ends the request with {@code finalResponse}, which does not decide an earlier copy. */
     Step finish(Response finalResponse) {
         response = finalResponse;
         return Step.FINISH;
+    }
+
+    private Step selectOverloadStep(RequestError error) {
+        return switch (error.getOverloadScope()) {
+            case OVERLOAD_SCOPE_NODE -> Step.THROTTLE_NODE;
+            case OVERLOAD_SCOPE_REMOTE_NODE -> Step.THROTTLE_REMOTE_NODE;
+            case OVERLOAD_SCOPE_UNSPECIFIED, UNRECOGNIZED -> request.hasCommit() ? Step.THROTTLE : Step.BACK_OFF;
+        };
     }
 
     private Step finishDecided(Response finalResponse) {

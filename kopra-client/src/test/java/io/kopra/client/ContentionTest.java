@@ -3,9 +3,12 @@ package io.kopra.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Writes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -13,6 +16,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ContentionTest extends FakeClusterFixture {
     @Test
@@ -36,6 +41,32 @@ class ContentionTest extends FakeClusterFixture {
         isOverloaded.set(false);
         outcomes.forEach(outcome -> outcome.join().requireCommitted());
         assertThat(group.getPosition()).isEqualTo(commitCount + 1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OVERLOAD_SCOPE_NODE", "OVERLOAD_SCOPE_REMOTE_NODE"})
+    void refusesCommitsLongBeforeTheirTimeoutWhileANodeStaysOverloaded(OverloadScope scope) {
+        Response.Builder refusal = createError(ErrorCode.OVERLOADED).toBuilder();
+        refusal.getErrorBuilder().setOverloadScope(scope);
+        Response refusalResponse = refusal.build();
+        setHandlers(request -> request.hasCommit() ? refusalResponse : group.executeRequest(request));
+        waitUntilRoutedTo(home);
+        Deadline deadline = Deadline.startTimeout(TIMEOUT);
+        List<CompletableFuture<CommitOutcome>> outcomes = new ArrayList<>();
+        waitUntil(() -> {
+            for (int index = 0; index < 10; index++) {
+                outcomes.add(client.getAsyncClient()
+                        .commitWrites("group-" + outcomes.size(), Writes.getDefaultInstance(), TIMEOUT));
+            }
+            client.getValue(GROUP, KEY, ReadMode.CURRENT, TIMEOUT);
+            return outcomes.get(0).isDone();
+        });
+
+        assertThat(deadline.isExpired(System.nanoTime())).isFalse();
+        assertThat(((CommitOutcome.Refused) outcomes.get(0).join()).error().getCode())
+                .isEqualTo(ErrorCode.OVERLOADED);
+        client.close();
+        outcomes.forEach(outcome -> assertThat(outcome.join()).isNotInstanceOf(CommitOutcome.Committed.class));
     }
 
     @Test

@@ -41,10 +41,8 @@ public final class CallTable {
                         && byteCount > context.runtime().settings().capacity().maxBufferedBytes())
                 || context.replicas().isBacklogged()) {
             context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
-            pending.fail(
-                    ErrorCode.OVERLOADED,
-                    "Node %s has %d pending requests"
-                            .formatted(context.runtime().settings().nodeName(), calls.size()));
+            pending.refuseForNodeOverload("Node %s has %d pending requests"
+                    .formatted(context.runtime().settings().nodeName(), calls.size()));
         } else {
             routeCall(pending);
         }

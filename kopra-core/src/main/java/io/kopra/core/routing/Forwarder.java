@@ -1,6 +1,8 @@
 package io.kopra.core.routing;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.OverloadScope;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Messenger;
@@ -128,8 +130,17 @@ public final class Forwarder {
     public void handleResponse(ForwardedResponse response) {
         Forward forward = forwards.remove(response.getForwardId());
         if (forward != null) {
-            forward.call().respond(response.getResponse());
+            forward.call().respond(markOverloadAsRemote(response.getResponse()));
         }
+    }
+
+    private static Response markOverloadAsRemote(Response response) {
+        if (response.getError().getOverloadScope() != OverloadScope.OVERLOAD_SCOPE_NODE) {
+            return response;
+        }
+        Response.Builder builder = response.toBuilder();
+        builder.getErrorBuilder().setOverloadScope(OverloadScope.OVERLOAD_SCOPE_REMOTE_NODE);
+        return builder.build();
     }
 
     /** Gives up on the forwards that are overdue or went to a suspected peer. Called once per tick. */

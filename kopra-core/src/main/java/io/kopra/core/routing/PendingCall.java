@@ -84,6 +84,13 @@ public final class PendingCall {
         respond(createErrorResponse(mayTakeEffect ? ErrorCode.OUTCOME_UNKNOWN : code, message));
     }
 
+    /** Refuses a call that has had no effect, because this node cannot keep up. */
+    public void refuseForNodeOverload(String message) {
+        respond(Response.newBuilder()
+                .setError(KopraException.createNodeOverloadError(message))
+                .build());
+    }
+
     /** Routes the call again, after the node that it waited for turned out not to serve it. It has had no effect. */
     public void retry() {
         mayTakeEffect = false;

@@ -72,7 +72,7 @@ public final class WritePipeline {
         if (queue == null) {
             if (replicator.getWriteWindow().isFull(queues.getGroupCount())) {
                 context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
-                call.fail(ErrorCode.OVERLOADED, "The voters cannot keep up with this leader's writes");
+                call.refuseForNodeOverload("The voters cannot keep up with this leader's writes");
                 return;
             }
             queue = new WriteQueue();
@@ -80,14 +80,12 @@ public final class WritePipeline {
         }
         if (queue.turns != null && queue.turns.tryFinishTurn(call)) {
             queue.waitingCalls.addFirst(call);
-        } else if (queue.waitingCalls.size() >= MAX_WAITING_CALLS
-                || context.batches().isBacklogged()) {
+        } else if (queue.waitingCalls.size() >= MAX_WAITING_CALLS) {
             context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
-            call.fail(
-                    ErrorCode.OVERLOADED,
-                    queue.waitingCalls.size() >= MAX_WAITING_CALLS
-                            ? "%d writes already wait for the group".formatted(MAX_WAITING_CALLS)
-                            : "The leader's disk cannot keep up");
+            call.fail(ErrorCode.OVERLOADED, "%d writes already wait for the group".formatted(MAX_WAITING_CALLS));
+        } else if (context.batches().isBacklogged()) {
+            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+            call.refuseForNodeOverload("The leader's disk cannot keep up");
         } else {
             queue.waitingCalls.add(call);
         }

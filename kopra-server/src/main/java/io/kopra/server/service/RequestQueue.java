@@ -28,13 +28,12 @@ public final class RequestQueue {
     /** A larger batch is several events, so that it cannot delay control traffic. */
     private static final int MAX_CALLS_PER_EVENT = 128;
 
-    private static final RequestError QUEUE_FULL = KopraException.createError(
-            ErrorCode.OVERLOADED, "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
+    private static final RequestError QUEUE_FULL = KopraException.createNodeOverloadError(
+            "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
     /** A request that has waited this long for the event loop is refused, which costs far less than serving it. */
     static final long MAX_QUEUED_NANOS = Duration.ofMillis(250).toNanos();
 
-    private static final RequestError QUEUE_SLOW = KopraException.createError(
-            ErrorCode.OVERLOADED,
+    private static final RequestError QUEUE_SLOW = KopraException.createNodeOverloadError(
             "The request waited over " + MAX_QUEUED_NANOS / 1_000_000 + " ms in the node's queue");
     private static final RequestError STOPPING =
             KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * after the timeout if a copy was in flight then. A read's future fails with {@link KopraException}.
  */
 public final class AsyncKopraClient implements AutoCloseable {
+    private static final long UNREACHABLE_POSITION = Long.MAX_VALUE;
+
     private final Dispatcher dispatcher;
 
     public AsyncKopraClient(ClientConfig config) {
@@ -59,6 +61,21 @@ public final class AsyncKopraClient implements AutoCloseable {
             TransactionId.checkSize(commit.getTransactionId());
         }
         return submitCommit(groupId, commit.toBuilder(), timeout);
+    }
+
+    /**
+     * Decides a write whose outcome is {@link CommitOutcome.Unknown}, without needing its content. Returns the write's
+     * first result if it has one. Otherwise the group records a {@code STALE_POSITION} refusal under {@code
+     * transactionId}, so the write never takes effect. The outcome is unknown again if the group cannot commit in time,
+     * or no longer remembers the id.
+     */
+    public CompletableFuture<CommitOutcome> resolveCommit(
+            String groupId, TransactionId transactionId, Duration timeout) {
+        CommitRequest.Builder commit = CommitRequest.newBuilder()
+                .setTransactionId(transactionId.bytes())
+                .setBasePosition(UNREACHABLE_POSITION)
+                .setWrites(Writes.getDefaultInstance());
+        return submitCommit(groupId, commit, timeout);
     }
 
     public CompletableFuture<ValueResult> getValue(String groupId, Key key, ReadMode mode, Duration timeout) {

@@ -52,8 +52,8 @@ public sealed interface CommitOutcome {
     }
 
     /**
-     * The write may have taken effect, or may still. Committing the same request with {@code transactionId} resolves it;
-     * repeating it with a new id can apply it twice.
+     * The write may have taken effect, or may still. {@link KopraClient#resolveCommit} decides it, and so does
+     * committing the same request with {@code transactionId}; repeating it with a new id can apply it twice.
      *
      * @param error why the client could not resolve it
      */

@@ -5,6 +5,7 @@ import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.Transaction;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ReadRequest;
@@ -80,6 +81,10 @@ public final class KopraClient implements AutoCloseable {
 
     public CommitOutcome executeCommit(String groupId, CommitRequest commit, Duration timeout) {
         return awaitResult(() -> asyncClient.executeCommit(groupId, commit, timeout));
+    }
+
+    public CommitOutcome resolveCommit(String groupId, TransactionId transactionId, Duration timeout) {
+        return awaitResult(() -> asyncClient.resolveCommit(groupId, transactionId, timeout));
     }
 
     public ValueResult getValue(String groupId, Key key, ReadMode mode, Duration timeout) {

@@ -3,10 +3,15 @@ package io.kopra.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import io.kopra.api.Key;
 import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Writes;
 import io.kopra.cli.Cli;
+import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import io.kopra.server.config.NodeConfig;
 import java.io.IOException;
@@ -64,6 +69,28 @@ class SingleSiteTest {
         assertThat(client.runText("get", "text", "clé").text()).endsWith("\\x0a\\x1b[0m\n");
         client.runJson("delete", "text", "clé").requireSuccess();
         assertThat(client.runJson("get", "text", "clé").text()).isEqualTo("{\"position\":2,\"value\":null}\n");
+    }
+
+    @Test
+    void resolvesACommitByItsIdAlone() throws IOException {
+        Duration timeout = Duration.ofSeconds(60);
+        Key key = Key.fromText("key");
+        try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
+            CommitOutcome committed = library.runTransaction("resolved", timeout, writes -> writes.putLong(key, 1))
+                    .requireCommitted();
+            assertThat(library.resolveCommit("resolved", committed.transactionId(), timeout))
+                    .isEqualTo(committed);
+
+            TransactionId delayedId = TransactionId.generateId(System.currentTimeMillis());
+            CommitOutcome refused = library.resolveCommit("resolved", delayedId, timeout);
+            CommitRequest delayedCopy = CommitRequest.newBuilder()
+                    .setTransactionId(delayedId.bytes())
+                    .setWrites(Writes.newBuilder().addMutations(Mutations.createDelete(key.bytes())))
+                    .build();
+
+            assertThat(refused).isInstanceOf(CommitOutcome.Refused.class);
+            assertThat(library.executeCommit("resolved", delayedCopy, timeout)).isEqualTo(refused);
+        }
     }
 
     @Test

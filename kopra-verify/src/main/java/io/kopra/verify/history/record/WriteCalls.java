@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -54,7 +55,10 @@ final class WriteCalls {
         String text = token.formatToken();
         List<QueueMessage> messages = createMessages(token);
         if (form == WriteForm.OPTIMISTIC) {
-            return reportCommit(runTransaction(group, site, text, messages, Clients.drawTimeout(random)), onCommitted);
+            OptimisticWrite first = runTransaction(group, site, text, messages, Clients.drawTimeout(random));
+            reportCommit(first.write(), onCommitted);
+            repeatCall(first.write(), random, otherSite -> resolveCommit(first, otherSite, random));
+            return first.write();
         }
         CommitRequest.Builder commit = CommitRequest.newBuilder();
         if (form == WriteForm.BASE_POSITION) {
@@ -72,8 +76,9 @@ final class WriteCalls {
             commit.setTransactionId(TransactionId.fromName(text).bytes());
         }
         Attempt attempt = new Attempt(group, form, text, base.length() + 1);
-        Write write = reportCommit(executeCommit(attempt, site, commit, false, random), onCommitted);
-        resendCommit(attempt, write, commit, random);
+        Write write = executeCommit(attempt, site, commit, false, random);
+        reportCommit(write, onCommitted);
+        repeatCall(write, random, otherSite -> executeCommit(attempt, otherSite, commit, true, random));
         return write;
     }
 
@@ -93,8 +98,8 @@ final class WriteCalls {
 
     private record Attempt(int group, WriteForm form, String token, long expectedIndex) {}
 
-    /** Resends half of the unknown commits and some acknowledged ones, with the same id, through any site. */
-    private void resendCommit(Attempt attempt, Write firstWrite, CommitRequest.Builder commit, RandomGenerator random) {
+    /** Follows half of the unknown commits, and some acknowledged ones, with {@code callAtSite} through any site. */
+    private void repeatCall(Write firstWrite, RandomGenerator random, Function<String, Write> callAtSite) {
         Write write = firstWrite;
         for (int count = 0;
                 count < MAX_RESEND_COUNT
@@ -102,15 +107,14 @@ final class WriteCalls {
                         && random.nextInt(write.isCommitted() ? 15 : 2) == 0;
                 count++) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(random.nextInt(MAX_RESEND_DELAY_MILLIS)));
-            write = executeCommit(attempt, clients.drawSite(random), commit, true, random);
+            write = callAtSite.apply(clients.drawSite(random));
         }
     }
 
-    private static Write reportCommit(Write write, LongConsumer onCommitted) {
+    private static void reportCommit(Write write, LongConsumer onCommitted) {
         if (write.isCommitted()) {
             onCommitted.accept(write.result().position());
         }
-        return write;
     }
 
     /** Leaves the transaction id in {@code commit}. */
@@ -134,7 +138,10 @@ final class WriteCalls {
 
     private record TransactionRun(long index, long basePosition) {}
 
-    private Write runTransaction(int group, String site, String token, List<QueueMessage> messages, Duration timeout) {
+    private record OptimisticWrite(Write write, TransactionId transactionId) {}
+
+    private OptimisticWrite runTransaction(
+            int group, String site, String token, List<QueueMessage> messages, Duration timeout) {
         long startNanos = clients.getHistory().getNowNanos();
         TransactionResult<TransactionRun> result = clients.getClient(site)
                 .computeInTransaction(clients.getGroupId(group), timeout, transaction -> {
@@ -142,7 +149,7 @@ final class WriteCalls {
                     return new TransactionRun(GroupRows.appendToken(transaction, token), transaction.getPosition());
                 });
         TransactionRun run = result.value();
-        return recordWrite(new Write(
+        Write write = recordWrite(new Write(
                 clients.endCall(group, site, startNanos),
                 WriteForm.OPTIMISTIC,
                 token,
@@ -150,6 +157,23 @@ final class WriteCalls {
                 convertOutcome(result.outcome()),
                 run == null ? 0 : run.index(),
                 run == null ? null : run.basePosition()));
+        return new OptimisticWrite(write, result.outcome().transactionId());
+    }
+
+    private Write resolveCommit(OptimisticWrite first, String site, RandomGenerator random) {
+        Write write = first.write();
+        int group = write.call().group();
+        long startNanos = clients.getHistory().getNowNanos();
+        CommitOutcome outcome = clients.getClient(site)
+                .resolveCommit(clients.getGroupId(group), first.transactionId(), Clients.drawTimeout(random));
+        return recordWrite(new Write(
+                clients.endCall(group, site, startNanos),
+                write.form(),
+                write.token(),
+                true,
+                convertOutcome(outcome),
+                write.index(),
+                write.basePosition()));
     }
 
     private Write recordWrite(Write write) {

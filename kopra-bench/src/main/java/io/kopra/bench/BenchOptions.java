@@ -94,6 +94,12 @@ public final class BenchOptions {
             description = "mail-write: choose each client's site uniformly instead of using the group's home.")
     public boolean usesUniformSites;
 
+    @Option(
+            names = "--cycle-writes",
+            description =
+                    "mail, outage: send the writes outside bursts to each group in turn, so that the most groups change.")
+    public boolean cyclesWrites;
+
     @Option(names = "--all-full-replicas", description = "Make every site a full replica of every group.")
     public boolean usesAllFullReplicas;
 

@@ -4,7 +4,9 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.bench.report.LatencyCounter;
 import io.kopra.bench.report.LatencyCounter.Outcome;
 import io.kopra.bench.report.OutageReport;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ public final class OutageObserver implements Recorder.Filter {
     private @Nullable Long caughtUpNanos;
     private volatile boolean isDetectionLate;
     private long peakLaggingGroupCount;
+    /** By node of the site, its count of marked groups before the cut, and the latest during the catch-up. */
+    private final Map<String, Long> markedCountsAtCut = new HashMap<>();
+
+    private final Map<String, Long> markedCounts = new HashMap<>();
 
     public OutageObserver(int site, String siteName, int siteNodeCount, Recorder recorder, Findings findings) {
         this.findings = findings;
@@ -56,11 +62,17 @@ public final class OutageObserver implements Recorder.Filter {
     /** Drains the traffic of the past second if the site is catching up, and checks whether it has finished. */
     public void observeSecond(LatencyCounter traffic, ClusterSnapshot snapshot) {
         Long healTime = healNanos;
-        if (healTime == null || caughtUpNanos != null) {
+        if (caughtUpNanos != null) {
+            return;
+        }
+        List<NodeStatus> statuses = snapshot.getSiteStatuses(siteName);
+        statuses.forEach(
+                status -> markedCounts.put(status.getNodeName(), status.getCountersOrDefault("marked_groups", 0)));
+        if (healTime == null) {
+            markedCounts.forEach(cutNanos == null ? markedCountsAtCut::put : markedCountsAtCut::putIfAbsent);
             return;
         }
         traffic.drainTo(catchUpTraffic);
-        List<NodeStatus> statuses = snapshot.getSiteStatuses(siteName);
         long laggingGroupCount =
                 statuses.stream().mapToLong(NodeStatus::getLaggingGroupCount).sum();
         peakLaggingGroupCount = Math.max(peakLaggingGroupCount, laggingGroupCount);
@@ -108,10 +120,18 @@ public final class OutageObserver implements Recorder.Filter {
                     siteStallMicros.get() / 1e6,
                     otherStallMicros.get() / 1e6,
                     peakLaggingGroupCount,
+                    countRepairedGroups(),
                     computeSeconds(healNanos, caughtUpNanos),
                     recorder.createSummary(catchUpTraffic),
                     recorder.createSummary(isolatedTraffic));
         }
+    }
+
+    /** A node that has restarted counts from 0 again, so its share is a lower bound. */
+    private long countRepairedGroups() {
+        return markedCounts.entrySet().stream()
+                .mapToLong(node -> Math.max(0, node.getValue() - markedCountsAtCut.getOrDefault(node.getKey(), 0L)))
+                .sum();
     }
 
     private static @Nullable Double computeSeconds(@Nullable Long startNanos, @Nullable Long endNanos) {

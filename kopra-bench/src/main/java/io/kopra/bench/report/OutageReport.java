@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stallSeconds the highest latency, from the other sites, of a group whose home is {@code site}
  * @param otherGroupsStallSeconds the same for the other groups, including those that {@code site} read locally
+ * @param peakLaggingGroupCount the site's highest estimate, which counts a group once for each unread change
+ * @param repairedGroupCount the groups that the site found to be behind during the catch-up
  * @param catchUpSeconds from the heal until the site had no lagging groups
  * @param duringCatchUp the transactions that completed in that time
  * @param isolatedSite the transactions that clients sent to the site during the cut; no other figure includes them
@@ -19,6 +21,7 @@ public record OutageReport(
         double stallSeconds,
         double otherGroupsStallSeconds,
         long peakLaggingGroupCount,
+        long repairedGroupCount,
         @Nullable Double catchUpSeconds,
         LatencySummary duringCatchUp,
         LatencySummary isolatedSite) {}

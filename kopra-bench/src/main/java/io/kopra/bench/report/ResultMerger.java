@@ -110,6 +110,7 @@ public final class ResultMerger {
                         .max()
                         .orElseThrow(),
                 first.peakLaggingGroupCount(),
+                first.repairedGroupCount(),
                 first.catchUpSeconds(),
                 mergeSummaries(parts, OutageReport::duringCatchUp),
                 mergeSummaries(parts, OutageReport::isolatedSite));

@@ -114,9 +114,9 @@ public final class ResultText {
                     "Longest stall: %.2f s for its groups, %.2f s for the others%n",
                     outage.stallSeconds(), outage.otherGroupsStallSeconds());
             appendText(
-                    "Catch-up: %s, at most %,d lagging groups, %.2f%% of the traffic within budget%n",
+                    "Catch-up: %s, %,d lagging groups, %.2f%% of the traffic within budget%n",
                     formatSeconds(outage.catchUpSeconds()),
-                    outage.peakLaggingGroupCount(),
+                    outage.repairedGroupCount(),
                     100 * outage.duringCatchUp().computeWithinBudgetFraction());
             appendText(
                     "Transactions sent to the isolated site: %,d, of which %,d failed%n",

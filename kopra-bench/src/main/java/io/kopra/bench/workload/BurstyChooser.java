@@ -1,6 +1,7 @@
 package io.kopra.bench.workload;
 
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,8 +26,13 @@ final class BurstyChooser {
     }
 
     int chooseGroup() {
+        return chooseGroup(() -> random.nextInt(groups.count()));
+    }
+
+    /** Takes the groups outside bursts from {@code otherGroups}. */
+    int chooseGroup(IntSupplier otherGroups) {
         if (random.nextDouble() >= BURST_FRACTION) {
-            return random.nextInt(groups.count());
+            return otherGroups.getAsInt();
         }
         int burst = random.nextInt(burstingGroups.length);
         int group = burstingGroups[burst];

@@ -18,6 +18,7 @@ import io.kopra.mail.proto.MailBatch;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
@@ -28,9 +29,13 @@ final class MailWorkload implements Workload {
     private static final int MIN_BUSY_MESSAGE_COUNT = 50;
     private static final int MAX_MESSAGES_PER_IMPORT = 256;
 
+    /** A prime above every group count, so that a cycle visits each group once. */
+    private static final long CYCLE_STRIDE = 2_654_435_761L;
+
     private final RunContext context;
     private final GroupSet groups;
     private final GroupLedger ledger;
+    private final AtomicInteger cycleGroup = new AtomicInteger();
 
     MailWorkload(RunContext context) {
         this.context = context;
@@ -59,11 +64,19 @@ final class MailWorkload implements Workload {
         MailReads reads = new MailReads(context, ledger, random);
         return arrivalNanos -> {
             if (random.nextDouble() < WRITE_FRACTION) {
-                writes.startWrite(chooser.chooseGroup(), arrivalNanos);
+                writes.startWrite(
+                        context.options().cyclesWrites
+                                ? chooser.chooseGroup(this::advanceCycle)
+                                : chooser.chooseGroup(),
+                        arrivalNanos);
             } else {
                 reads.startRead(chooser.chooseGroup(), arrivalNanos);
             }
         };
+    }
+
+    private int advanceCycle() {
+        return cycleGroup.updateAndGet(group -> (int) ((group + CYCLE_STRIDE) % groups.count()));
     }
 
     @Override

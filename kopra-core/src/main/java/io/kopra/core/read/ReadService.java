@@ -121,6 +121,7 @@ public final class ReadService {
             call.respond(response.build());
             return null;
         }
+        call.markExecuting();
         return new RowQuery(call, replica.getState(), response);
     }
 

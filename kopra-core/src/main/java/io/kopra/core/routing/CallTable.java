@@ -75,7 +75,7 @@ public final class CallTable {
 
     private static boolean needsMajority(PendingCall call) {
         Consistency consistency = call.getRequest().getRead().getConsistency();
-        return consistency != Consistency.SNAPSHOT && consistency != Consistency.PINNED;
+        return !call.isExecuting() && consistency != Consistency.SNAPSHOT && consistency != Consistency.PINNED;
     }
 
     public static void failWithoutMajority(PendingCall call, VoterSet voters) {

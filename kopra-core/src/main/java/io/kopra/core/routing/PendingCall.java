@@ -16,6 +16,7 @@ public final class PendingCall {
     private final int shard;
     private boolean mayTakeEffect;
     private boolean isDone;
+    private boolean isExecuting;
     private int retryCount;
 
     /**
@@ -61,6 +62,15 @@ public final class PendingCall {
     /** Says whether the write may be in a log, here or elsewhere. While it may, a failure has an unknown outcome. */
     public void setMayTakeEffect(boolean mayTakeEffect) {
         this.mayTakeEffect = mayTakeEffect;
+    }
+
+    /** Notes that a read has its position and only waits for a worker, so the loss of the majority need not fail it. */
+    public void markExecuting() {
+        isExecuting = true;
+    }
+
+    boolean isExecuting() {
+        return isExecuting;
     }
 
     public void respond(Response response) {

@@ -7,6 +7,7 @@ import io.kopra.core.catchup.Repairer;
 import io.kopra.core.catchup.SnapshotReceiver;
 import io.kopra.core.catchup.SnapshotSender;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.BacklogReader;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.LeaseHolder;
@@ -26,6 +27,7 @@ import io.kopra.core.read.ReadService;
 import io.kopra.core.read.ReaderPromotion;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.WorkKind;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
@@ -35,6 +37,7 @@ import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.PlacementPolicy;
 import io.kopra.core.write.WritePipeline;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The protocol roles of a running node, wired together, and the dispatch of group messages and ticks to them. */
@@ -43,6 +46,7 @@ final class Roles {
     final ChangeLog changeLog;
     final LeaseGrantor grantor;
     final LeaseHolder leases;
+    final BacklogReader backlog;
     final Forwarder forwarder;
     final CallTable calls;
     final Router router;
@@ -62,6 +66,7 @@ final class Roles {
     private final OverdueCheck overdueCheck;
     private final CurrentReads currentReads;
     private final PlacementPolicy placementPolicy;
+    private final ReaderPromotion promotion;
     private final ReadService reads;
     private final WatchService watches;
 
@@ -77,7 +82,8 @@ final class Roles {
         this.context = context;
         changeLog = new ChangeLog(context, recovered);
         grantor = new LeaseGrantor(context, changeLog, maxLeaseNanos);
-        leases = new LeaseHolder(context, peerRecords);
+        backlog = new BacklogReader(context, peerRecords);
+        leases = new LeaseHolder(context, peerRecords, backlog);
 
         retention = new Retention(context);
         learner = new Learner(context, retention);
@@ -90,14 +96,26 @@ final class Roles {
         snapshotSender = new SnapshotSender(context);
         snapshotReceiver = new SnapshotReceiver(context, learner, retention);
         overdueCheck = new OverdueCheck(context);
-        backgroundRepair = new BackgroundRepair(context, repairer, snapshotReceiver, retention, this::advanceOutbox);
+
         recovered.dirtyReplicas().forEach(overdueCheck::scheduleCheck);
 
         scrubber = new Scrubber(context);
         forwarder = new Forwarder(context);
         currentReads = new CurrentReads(context, leases, replicator, repairer);
         placementPolicy = new PlacementPolicy(context);
-        ReaderPromotion promotion = new ReaderPromotion(context, leaderChoice, placementPolicy, this::submitCall);
+        promotion = new ReaderPromotion(context, leaderChoice, placementPolicy, this::submitCall);
+        backgroundRepair = new BackgroundRepair(
+                context,
+                repairer,
+                snapshotReceiver,
+                backlog,
+                Map.of(
+                        WorkKind.RETAINED,
+                        this::queryApplied,
+                        WorkKind.OUTBOX,
+                        this::resumeOutbox,
+                        WorkKind.AWAY,
+                        promotion::takeGroupBack));
         reads = new ReadService(context, currentReads, leaderChoice, forwarder, repairer, promotion);
         outboxes = new OutboxDispatcher(
                 new NodeOutboxHost(context, this::submitCall),
@@ -137,8 +155,13 @@ final class Roles {
                     retention.announceStablePosition(replica, voters);
                 }
             }
-            case SETTLED -> acceptor.handleSettled(replica, message.getSettled());
-            case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site);
+            case SETTLED -> {
+                acceptor.handleSettled(replica, message.getSettled());
+                if (message.getSettled().hasHeld() && site != context.getSite()) {
+                    promotion.takeGroupBack(replica);
+                }
+            }
+            case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site, message.getAppliedQuery());
             case FETCH -> repairer.handleFetch(replica, site, message.getFetch());
             case LEARN -> learner.handleLearn(replica, site, message.getLearn());
             case POSITION_QUERY -> currentReads.handleQuery(replica, site, message.getPositionQuery());
@@ -162,6 +185,17 @@ final class Roles {
         advanceOutbox(replica);
         watches.advanceWatches(replica);
         overdueCheck.scheduleCheck(replica);
+    }
+
+    /** A full site that is down or still reading its backlog would only report that it is behind. */
+    private void queryApplied(Replica replica) {
+        VoterSet voters = context.getVoters(replica);
+        retention.queryAppliedIfDecidable(replica, voters, grantor.findInformedSites(voters));
+    }
+
+    private void resumeOutbox(Replica replica) {
+        repairer.ensureLeader(replica);
+        advanceOutbox(replica);
     }
 
     private void advanceOutbox(Replica replica) {

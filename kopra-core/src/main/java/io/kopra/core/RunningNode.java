@@ -185,6 +185,8 @@ final class RunningNode implements Membership.Host {
                 case LEASE_REQUEST ->
                     roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
                 case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply());
+                case BACKLOG_REQUEST -> roles.grantor.handleBacklogRequest(peer, message.getBacklogRequest());
+                case BACKLOG_PAGE -> roles.backlog.handlePage(peer, message.getBacklogPage());
                 case FORWARDED_CALL, FORWARDED_RESPONSE, HANDSHAKE, MEMBERSHIP, KIND_NOT_SET -> {}
             }
         }

@@ -1,79 +1,81 @@
 package io.kopra.core.catchup;
 
 import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.BacklogReader;
 import io.kopra.core.paxos.ActiveGroups;
-import io.kopra.core.paxos.Retention;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.WorkKind;
+import io.kopra.core.runtime.Intervals;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * Works through the work index with no client involved: catches up marked groups, resolves half-accepted positions,
- * trims retained entries, and finds a leader for undelivered messages.
- *
- * <p>A window bounds the repairs in flight. Their messages take the bulk lane, which both ends serve after live
- * traffic, so the rate falls by itself when either end is busy. The window halves when repairs time out.
+ * Works through the work index and the peers' backlogs with no client involved: catches up marked groups, resolves
+ * half-accepted positions, and passes the groups with other work to their handlers. It takes small steps, and its
+ * messages take the bulk lane, which both ends serve after live traffic.
  */
 public final class BackgroundRepair {
-    private static final int MIN_WINDOW = 128;
-    private static final int MAX_WINDOW = 4096;
-
-    /** The most groups of each kind that one step starts. At the default linger time there are 50 steps a second. */
-    private static final Map<WorkKind, Integer> STEP_LIMITS =
-            Map.of(WorkKind.BEHIND, 2048, WorkKind.TAIL, 512, WorkKind.OUTBOX, 128, WorkKind.RETAINED, 32);
-
-    private record Repair(WorkKind kind, long lastPosition, long deadlineNanos) {}
+    private record Repair(WorkKind kind, long lastPosition, long startNanos) {}
 
     private final NodeContext context;
     private final Repairer repairer;
     private final SnapshotReceiver snapshots;
-    private final Retention retention;
-    private final Consumer<Replica> outboxHandler;
+    private final BacklogReader backlog;
+    private final Map<WorkKind, Consumer<Replica>> handlers;
+    private final RepairPacer pacer;
     private final Map<WorkKind, WorkIndexScan> scans = new EnumMap<>(WorkKind.class);
     private final ActiveGroups<Repair> repairs = new ActiveGroups<>();
-    private int window = MIN_WINDOW;
     private int loadingCount;
     private boolean isStepScheduled;
     private long tailCount;
     private long previousTailCount;
 
-    /** {@code outboxHandler} receives each indexed group that this node leads and that has undelivered messages. */
+    /** {@code handlers} has an entry for each kind other than {@code BEHIND} and {@code TAIL}. */
     public BackgroundRepair(
             NodeContext context,
             Repairer repairer,
             SnapshotReceiver snapshots,
-            Retention retention,
-            Consumer<Replica> outboxHandler) {
+            BacklogReader backlog,
+            Map<WorkKind, Consumer<Replica>> handlers) {
         this.context = context;
         this.repairer = repairer;
         this.snapshots = snapshots;
-        this.retention = retention;
-        this.outboxHandler = outboxHandler;
+        this.backlog = backlog;
+        this.handlers = handlers;
+        pacer = new RepairPacer(context.getIntervals());
         for (WorkKind kind : WorkKind.values()) {
             scans.put(kind, new WorkIndexScan(context.runtime(), kind));
         }
     }
 
-    /** Returns the number of groups that are behind, or whose overdue tail a recent pass has not resolved. */
+    /**
+     * Returns the number of groups that are behind, or whose overdue tail a recent pass has not resolved. Each
+     * unprocessed change of a backlog counts as a group.
+     */
     public long getLaggingGroupCount() {
-        return context.replicas().getBehindCount() + Math.max(tailCount, previousTailCount);
+        return context.replicas().getBehindCount()
+                + backlog.countUnprocessedChanges()
+                + Math.max(tailCount, previousTailCount);
     }
 
     /** Expires overdue repairs and starts due passes. Called once per tick. */
     public void resumeWork() {
         int inFlightCount = repairs.getGroupCount();
         repairs.visitStates((replica, repair) -> {
-            if (context.getNowNanos() >= repair.deadlineNanos()) {
+            if (context.getNowNanos() - repair.startNanos()
+                    >= context.getIntervals().getSettleNanos()) {
                 repairs.removeState(replica);
             }
         });
-        if (inFlightCount - repairs.getGroupCount() > window / 4) {
-            window = Math.max(MIN_WINDOW, window / 2);
-        }
+        pacer.recordTimeouts(inFlightCount - repairs.getGroupCount());
+        int indexedKinds = context.replicas().pollIndexedKinds();
         scans.forEach((kind, scan) -> {
+            if (kind.isIn(indexedKinds)) {
+                scan.noteAddedKey();
+            }
             if (scan.tryStartPass() && kind == WorkKind.TAIL) {
                 previousTailCount = tailCount;
                 tailCount = 0;
@@ -86,69 +88,101 @@ public final class BackgroundRepair {
 
     private void runStep() {
         boolean hasMore = false;
+        boolean isBusy = countInFlight() >= RepairPacer.MIN_WINDOW;
         for (Map.Entry<WorkKind, WorkIndexScan> scan : scans.entrySet()) {
-            startRepairs(scan.getKey(), scan.getValue());
+            int unusedCount = visitIndexedGroups(scan.getKey(), scan.getValue());
+            if (scan.getKey() == WorkKind.BEHIND) {
+                // The index goes first, because it has the groups that this site reads.
+                unusedCount = processBacklog(unusedCount);
+                pacer.recordStep(context.getNowNanos(), unusedCount == 0);
+            }
+            isBusy |= unusedCount == 0;
             hasMore |= scan.getValue().isActive();
         }
-        isStepScheduled = hasMore;
-        if (hasMore) {
-            context.runtime().timers().scheduleAfter(context.getIntervals().getLingerNanos(), this::runStep);
+        isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
+        if (isStepScheduled) {
+            Intervals intervals = context.getIntervals();
+            context.runtime()
+                    .timers()
+                    .scheduleAfter(isBusy ? intervals.getStepNanos() : intervals.getLingerNanos(), this::runStep);
         }
     }
 
-    private void startRepairs(WorkKind kind, WorkIndexScan scan) {
-        for (int count = Objects.requireNonNull(STEP_LIMITS.get(kind)); count > 0 && canStartRepair(kind); count--) {
-            String groupId = scan.pollGroupId();
-            if (groupId == null) {
-                return;
-            }
-            if (context.topology().findVotersIfVoting(context.topology().computeShard(groupId)) == null) {
-                continue;
-            }
-            loadingCount++;
-            context.replicas().withReplica(groupId, replica -> {
-                loadingCount--;
-                startRepair(kind, replica);
-            });
-        }
+    /** Returns the most groups of a kind that one step starts. By default there are up to 400 steps a second. */
+    private int getStepLimit(WorkKind kind) {
+        return switch (kind) {
+            case BEHIND -> pacer.getStepLimit();
+            case TAIL -> 64;
+            case OUTBOX -> 16;
+            case RETAINED -> 4;
+            case AWAY -> 2;
+        };
     }
 
-    private boolean canStartRepair(WorkKind kind) {
+    /** Returns the part of the step limit that is left. */
+    private int visitIndexedGroups(WorkKind kind, WorkIndexScan scan) {
+        int count = getStepLimit(kind);
+        for (String groupId; count > 0 && canStartWork(kind) && (groupId = scan.pollGroupId()) != null; count--) {
+            if (context.topology().findVotersIfVoting(context.topology().computeShard(groupId)) != null) {
+                loadingCount++;
+                context.replicas().withReplica(groupId, replica -> {
+                    loadingCount--;
+                    if (!tryStartWork(kind, replica)) {
+                        context.replicas().updateWorkIndex(replica);
+                    }
+                });
+            }
+        }
+        return count;
+    }
+
+    /** Returns the part of {@code maxCount} that is left. */
+    private int processBacklog(int maxCount) {
+        int count = maxCount;
+        for (; count > 0 && backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND); count--) {
+            backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
+        }
+        return count;
+    }
+
+    private int countInFlight() {
+        return repairs.getGroupCount() + loadingCount + backlog.getLoadingCount();
+    }
+
+    private boolean canStartWork(WorkKind kind) {
         if (context.batches().isBacklogged()
                 || context.replicas().isBacklogged()
                 || !context.detector().isHealthy()) {
             return false;
         }
-        // The other kinds get a share above the window, so that a long catch-up does not starve them.
-        int inFlightCount = repairs.getGroupCount() + loadingCount;
-        return kind == WorkKind.BEHIND
-                ? inFlightCount < window && snapshots.hasCapacity() && !context.isDiskFull()
-                : inFlightCount < 2 * window;
+        return switch (kind) {
+            case BEHIND -> countInFlight() < pacer.getWindow() && snapshots.hasCapacity() && !context.isDiskFull();
+            // These get a share above the window, so that a long catch-up does not starve them.
+            case TAIL, RETAINED, OUTBOX -> countInFlight() < 2 * pacer.getWindow();
+            // An election costs more than a repair and is less urgent, so it waits for the end of a catch-up.
+            case AWAY -> countInFlight() < RepairPacer.MIN_WINDOW / 2 && !backlog.hasWaitingChange();
+        };
+    }
+
+    /** Returns false if the replica has no work of {@code kind} that this node can do. */
+    private boolean tryStartWork(WorkKind kind, Replica replica) {
+        if (!kind.isIn(replica.getWorkKinds()) || context.findVoters(replica) == null) {
+            return false;
+        }
+        if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
+            startRepair(kind, replica);
+        } else {
+            Objects.requireNonNull(handlers.get(kind)).accept(replica);
+        }
+        return true;
     }
 
     private void startRepair(WorkKind kind, Replica replica) {
-        if (!kind.isIn(replica.getWorkKinds()) || context.findVoters(replica) == null) {
-            context.replicas().updateWorkIndex(replica);
-            return;
-        }
-        switch (kind) {
-            case BEHIND, TAIL -> {
-                tailCount += kind == WorkKind.TAIL ? 1 : 0;
-                snapshots.startTransfer(replica);
-                if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {
-                    long deadlineNanos =
-                            context.getNowNanos() + context.getIntervals().getSettleNanos();
-                    repairs.putState(replica, new Repair(kind, replica.getLastPosition(), deadlineNanos));
-                    repairer.startRepair(replica, true, 0, replica.getHighestKnownAccept());
-                }
-            }
-            case RETAINED -> retention.queryApplied(replica);
-            case OUTBOX -> {
-                repairer.ensureLeader(replica);
-                if (context.isLeading(replica)) {
-                    outboxHandler.accept(replica);
-                }
-            }
+        tailCount += kind == WorkKind.TAIL ? 1 : 0;
+        snapshots.startTransfer(replica);
+        if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {
+            repairs.putState(replica, new Repair(kind, replica.getLastPosition(), context.getNowNanos()));
+            repairer.startRepair(replica, true, 0, replica.getHighestKnownAccept());
         }
     }
 
@@ -160,7 +194,18 @@ public final class BackgroundRepair {
                 && (!replica.hasTail() || replica.getCommitPosition() >= repair.lastPosition())) {
             repairs.removeState(replica);
             tailCount -= repair.kind() == WorkKind.TAIL && tailCount > 0 ? 1 : 0;
-            window = Math.min(MAX_WINDOW, window + 1);
+            pacer.recordRepair(computeQueueingNanos(replica, repair));
         }
+    }
+
+    /** Returns the repair's time beyond a round trip to the leader, plus the present wait for this node's WAL. */
+    private long computeQueueingNanos(Replica replica, Repair repair) {
+        VoterSet voters = context.findVoters(replica);
+        int leaderSite = replica.getPromisedBallot().getSite();
+        long roundTripNanos = voters == null ? 0 : voters.getRoundTripMicros(context.getSite(), leaderSite) * 1000L;
+        return context.getNowNanos()
+                - repair.startNanos()
+                - roundTripNanos
+                + context.batches().getSyncWaitNanos();
     }
 }

@@ -10,10 +10,14 @@ import java.util.ArrayDeque;
  * the settle time, so the index stays empty and costs no writes.
  */
 public final class OverdueCheck {
+    /** Bounds the write-backs that one iteration requests. After an outage, tens of thousands are due in each tick. */
+    private static final int MAX_OVERDUE_PER_STEP = 512;
+
     private record Check(Replica replica, long lastPosition, long dueNanos) {}
 
     private final NodeContext context;
     private final ArrayDeque<Check> checks = new ArrayDeque<>();
+    private boolean isStepScheduled;
 
     public OverdueCheck(NodeContext context) {
         this.context = context;
@@ -32,10 +36,23 @@ public final class OverdueCheck {
 
     /** Called once per tick. */
     public void runDueChecks() {
+        if (!isStepScheduled) {
+            runStep();
+        }
+    }
+
+    private void runStep() {
         long nowNanos = context.getNowNanos();
+        int overdueCount = 0;
+        isStepScheduled = false;
         while (!checks.isEmpty()
                 && (checks.element().dueNanos() <= nowNanos
                         || checks.element().replica().getWorkKinds() == 0)) {
+            if (overdueCount == MAX_OVERDUE_PER_STEP) {
+                isStepScheduled = true;
+                context.runtime().timers().scheduleAfter(context.getIntervals().getStepNanos(), this::runStep);
+                return;
+            }
             Check check = checks.remove();
             Replica replica = check.replica();
             replica.getActivity().isAwaitingCheck = false;
@@ -45,6 +62,7 @@ public final class OverdueCheck {
             if (hasProgressed) {
                 scheduleCheck(replica);
             } else {
+                overdueCount += replica.getWorkKinds() == 0 ? 0 : 1;
                 context.replicas().updateWorkIndex(replica);
             }
         }

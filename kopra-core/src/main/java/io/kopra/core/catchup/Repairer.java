@@ -62,7 +62,7 @@ public final class Repairer {
     }
 
     /** Finds a leader for a group with undelivered messages. Waiting is not enough: each voter may expect another. */
-    void ensureLeader(Replica replica) {
+    public void ensureLeader(Replica replica) {
         startRepair(replica, true, 0, Mark.getDefaultInstance());
     }
 

@@ -23,20 +23,31 @@ final class WorkIndexScan {
     private boolean isPassRead = true;
     private long nextPassNanos;
 
+    /** False once a pass has found no key, and none has been added since it began. */
+    private boolean mayHaveKeys = true;
+
     WorkIndexScan(NodeRuntime runtime, WorkKind kind) {
         this.runtime = runtime;
         firstKey = StoreKeys.createWorkKey(kind, ByteString.EMPTY);
         nextKey = firstKey;
     }
 
-    /** Starts the next pass if the last one has ended and the retry time has gone by. Returns whether it did. */
+    void noteAddedKey() {
+        mayHaveKeys = true;
+    }
+
+    /**
+     * Starts the next pass if the last one has ended and the retry time has gone by. Returns whether it did. A pass over
+     * an empty index ends at once, since reading it would only step over tombstones.
+     */
     boolean tryStartPass() {
         if (isActive() || runtime.getNowNanos() < nextPassNanos) {
             return false;
         }
         nextPassNanos = runtime.getNowNanos() + runtime.intervals().getRetryNanos();
         nextKey = firstKey;
-        isPassRead = false;
+        isPassRead = !mayHaveKeys;
+        mayHaveKeys = false;
         return true;
     }
 
@@ -66,6 +77,7 @@ final class WorkIndexScan {
 
     private void addKeys(List<ByteString> keys) {
         isReading = false;
+        mayHaveKeys |= !keys.isEmpty();
         isPassRead = keys.size() < PAGE_GROUPS;
         keys.forEach(key -> groupIds.add(StoreKeys.parseWorkGroupId(key)));
         if (!isPassRead) {

@@ -7,7 +7,7 @@ import io.kopra.core.runtime.SiteSets;
  * settles.
  *
  * @param readerSites must hear of it before their next grant
- * @param skippedSites are witnesses that the leader left out, and need never hear of it
+ * @param skippedSites need never hear of it from this node, such as the witnesses that the leader left out
  */
 public record Audience(int readerSites, int skippedSites) {
     public static final Audience EVERY_PEER = new Audience(SiteSets.ALL, 0);

@@ -1,31 +1,22 @@
 package io.kopra.core.coordinator;
 
-import com.google.protobuf.ByteString;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.environment.StoreWrite;
-import io.kopra.core.environment.Table;
 import io.kopra.core.proto.Ballot;
-import io.kopra.core.proto.ChangeList;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.ChangeListKind;
+import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.SiteSets;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <i>recent</i> accept is listed only to the sites that read its group, whose leases depend on it. After the settle
  * time it is dropped for the peers that the leader reported as holding it, and moves to a stored list for each other
- * peer. So a healthy cluster lists almost nothing, and after an outage a peer's list holds just what it missed.
+ * peer. So a healthy cluster lists almost nothing, and after an outage a peer's lists hold just what it missed.
+ *
+ * <p>Only a reader's stored list precedes its grants. The rest is its <i>backlog</i>, most of which only the leader
+ * keeps: see {@link #findDelegatedSites}.
  */
 public final class ChangeLog {
-    /** A page read from the store ends after the stored list that brings it to this many changes. */
-    private static final int TARGET_PAGE_CHANGES = 16_384;
-
     /** {@code activity} is where the leader's report arrives; null if none will. */
     private record RecentAccept(
             long sequence,
@@ -62,21 +53,10 @@ public final class ChangeLog {
         }
     }
 
-    /** The stored changes after a cursor, through {@code cursor}. */
-    record Page(List<ListedChange> changes, long cursor, boolean isLast) {}
-
-    /** The sequences between which a peer's stored lists lie. */
-    private static final class StoredRange {
-        long trimmedSequence;
-        long lastSequence;
-    }
-
     private final NodeContext context;
     private final ArrayDeque<RecentAccept> recentAccepts = new ArrayDeque<>();
-    private final Map<Integer, StoredRange> storedRanges = new TreeMap<>();
-    /** A peer may have stored lists up to here from before the restart. */
-    private final long recoveredSequence;
-
+    private final StoredLists readerLists;
+    private final StoredLists backlogLists;
     private long settledSequence;
     private boolean isSettling;
 
@@ -90,19 +70,33 @@ public final class ChangeLog {
         settledSequence = recentAccepts.isEmpty()
                 ? recovered.lastSequence()
                 : recentAccepts.element().sequence() - 1;
-        recoveredSequence = settledSequence;
+        readerLists = new StoredLists(context, ChangeListKind.READER, settledSequence);
+        backlogLists = new StoredLists(context, ChangeListKind.BACKLOG, settledSequence);
     }
 
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
     public void addAccept(Replica replica, Mark accept, Audience audience) {
+        int delegatedSites = findDelegatedSites(replica, accept) & ~audience.readerSites();
         recentAccepts.add(new RecentAccept(
                 context.batches().getSyncedSequence(),
                 context.getNowNanos(),
                 replica.getGroupId(),
                 replica.getShard(),
                 accept,
-                audience,
+                new Audience(audience.readerSites(), audience.skippedSites() | delegatedSites),
                 replica.getActivity()));
+    }
+
+    /**
+     * Returns the sites that a follower leaves to the leader's list, unless they are readers: the full sites, if each is
+     * needed for the entry to become stable. Should the leader fail, this node retains the entry until they have applied
+     * it, and its queries about that mark the group there.
+     */
+    private int findDelegatedSites(Replica replica, Mark accept) {
+        int rowSites = Placements.getRowSites(replica.getLatestPlacement());
+        boolean needsEveryRowSite =
+                SiteSets.countSites(rowSites) <= context.topology().getSiteCount() / 2 + 1;
+        return needsEveryRowSite && accept.getBallot().getSite() != context.getSite() ? rowSites : 0;
     }
 
     /** Lists the log of a replica that this node has copied, to all but {@code heldSites}. A crash may lose that. */
@@ -118,7 +112,7 @@ public final class ChangeLog {
                         replica.getGroupId(),
                         replica.getShard(),
                         logEnd,
-                        new Audience(0, 0),
+                        Audience.EVERY_PEER,
                         report)));
     }
 
@@ -150,20 +144,20 @@ public final class ChangeLog {
         if (sequence <= settledSequence) {
             return;
         }
-        Map<Integer, Map<String, ListedChange>> changesByMember = new TreeMap<>();
+
         for (RecentAccept accept : recentAccepts) {
             if (accept.sequence() > sequence) {
                 break;
             }
             VoterSet voters = context.topology().findVoters(accept.shard());
             for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
-                changesByMember
-                        .computeIfAbsent(
-                                voters.getMemberId(Integer.numberOfTrailingZeros(sites)), _ -> new LinkedHashMap<>())
-                        .put(accept.groupId(), accept.toListedChange());
+                int site = Integer.numberOfTrailingZeros(sites);
+                StoredLists lists =
+                        SiteSets.contains(accept.audience().readerSites(), site) ? readerLists : backlogLists;
+                lists.addChange(voters.getMemberId(site), accept.toListedChange());
             }
         }
-        storeLists(changesByMember, sequence);
+        storeLists(sequence);
     }
 
     /** Returns the last batch before the first accept that a peer may still come to hold, or 0 if there is none. */
@@ -189,20 +183,15 @@ public final class ChangeLog {
                 allSites & ~accept.audience().skippedSites() & ~accept.getHeldSites(), context.getSite());
     }
 
-    private void storeLists(Map<Integer, Map<String, ListedChange>> changesByMember, long sequence) {
-        changesByMember.forEach((memberId, changes) -> context.batches()
-                .saveMetadata(
-                        StoreKeys.createChangeListKey(memberId, sequence),
-                        ChangeList.newBuilder()
-                                .addAllChanges(changes.values())
-                                .build()
-                                .toByteString()));
+    private void storeLists(long sequence) {
+        readerLists.saveLists(sequence);
+        backlogLists.saveLists(sequence);
         context.batches().saveSettledSequence(sequence);
         isSettling = true;
         context.batches().runAfterWrite(() -> {
             isSettling = false;
             settledSequence = sequence;
-            changesByMember.keySet().forEach(memberId -> getStoredRange(memberId).lastSequence = sequence);
+
             while (!recentAccepts.isEmpty() && recentAccepts.element().sequence() <= sequence) {
                 recentAccepts.remove();
             }
@@ -235,61 +224,19 @@ public final class ChangeLog {
                 && SiteSets.contains(findMissingSites(accept), peer.getSite());
     }
 
-    /** Returns whether the store may hold changes for the peer after {@code cursor}. */
-    boolean hasStoredChanges(Peer peer, long cursor) {
-        return cursor < getStoredRange(peer.getMemberId()).lastSequence;
-    }
-
-    /** Returns whether the peer may lack an accept that it should have had by now, and has not been told. */
-    boolean hasBacklog(Peer peer, long cursor) {
+    /** Returns whether the peer lacks a recent accept that it should have had by now. */
+    boolean hasOverdueAccept(Peer peer) {
         long cutoffNanos = context.getNowNanos() - context.getIntervals().getRetryNanos();
-        return hasStoredChanges(peer, cursor)
-                || recentAccepts.stream()
-                        .takeWhile(accept -> accept.loggedNanos() < cutoffNanos)
-                        .anyMatch(accept -> isMissedBy(peer, accept));
+        return recentAccepts.stream()
+                .takeWhile(accept -> accept.loggedNanos() < cutoffNanos)
+                .anyMatch(accept -> isMissedBy(peer, accept));
     }
 
-    /** Reads the next page of the peer's stored changes after {@code cursor}. */
-    void readStoredChanges(Peer peer, long cursor, Consumer<Page> onPage) {
-        int memberId = peer.getMemberId();
-        long lastSequence = getStoredRange(memberId).lastSequence;
-        context.runtime().queryStore(snapshot -> readPage(snapshot, memberId, cursor, lastSequence), onPage);
+    StoredLists getReaderLists() {
+        return readerLists;
     }
 
-    private static Page readPage(StoreSnapshot snapshot, int memberId, long cursor, long lastSequence) {
-        List<ListedChange> changes = new ArrayList<>();
-        long[] readSequence = {cursor};
-        ByteString start = StoreKeys.createChangeListKey(memberId, cursor + 1);
-        ByteString end = StoreKeys.createChangeListKey(memberId, lastSequence + 1);
-        snapshot.scanRange(Table.METADATA, start, end, false, (key, value) -> {
-            changes.addAll(
-                    StoredMessages.parseMessage(ChangeList.parser(), value).getChangesList());
-            readSequence[0] = StoreKeys.parseTrailingLong(key);
-            return changes.size() < TARGET_PAGE_CHANGES;
-        });
-        boolean isLast = changes.size() < TARGET_PAGE_CHANGES;
-        return new Page(changes, isLast ? lastSequence : readSequence[0], isLast);
-    }
-
-    /** Deletes the stored lists that the member has durably processed, through {@code cursor}. */
-    void trimStoredChanges(int memberId, long cursor) {
-        StoredRange range = getStoredRange(memberId);
-        long sequence = Math.min(cursor, range.lastSequence);
-        if (sequence > range.trimmedSequence) {
-            context.batches()
-                    .addWrite(new StoreWrite.DeleteRange(
-                            Table.METADATA,
-                            StoreKeys.createChangeListKey(memberId, range.trimmedSequence + 1),
-                            StoreKeys.createChangeListKey(memberId, sequence + 1)));
-            range.trimmedSequence = sequence;
-        }
-    }
-
-    private StoredRange getStoredRange(int memberId) {
-        return storedRanges.computeIfAbsent(memberId, _ -> {
-            StoredRange range = new StoredRange();
-            range.lastSequence = recoveredSequence;
-            return range;
-        });
+    StoredLists getBacklogLists() {
+        return backlogLists;
     }
 }

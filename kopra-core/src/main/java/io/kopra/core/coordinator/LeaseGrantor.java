@@ -6,6 +6,8 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.proto.BacklogPage;
+import io.kopra.core.proto.BacklogRequest;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.NodeMessage;
@@ -19,6 +21,7 @@ public final class LeaseGrantor {
         long grantedUntilNanos;
         long lastGrantingReplyId;
         long cursor;
+        long backlogCursor;
         boolean isReadingStore;
     }
 
@@ -47,7 +50,9 @@ public final class LeaseGrantor {
     public void handleRequest(Peer peer, int peerIncarnation, LeaseRequest request) {
         Holder holder = getHolder(peer.getMemberId());
         holder.cursor = request.getCursor();
-        changeLog.trimStoredChanges(peer.getMemberId(), request.getDurableCursor());
+        holder.backlogCursor = request.getDurableBacklogCursor();
+        changeLog.getReaderLists().trimLists(peer.getMemberId(), request.getDurableCursor());
+        changeLog.getBacklogLists().trimLists(peer.getMemberId(), holder.backlogCursor);
         if (!holder.isReadingStore) {
             LeaseReply.Builder reply = LeaseReply.newBuilder()
                     .setSentNanos(request.getSentNanos())
@@ -59,13 +64,13 @@ public final class LeaseGrantor {
 
     /** Adds stored changes to {@code reply} until the page is full or none is left, then sends it. */
     private void continueReply(Peer peer, LeaseRequest request, LeaseReply.Builder reply) {
-        if (!changeLog.hasStoredChanges(peer, reply.getCursor())) {
+        if (reply.getCursor() >= changeLog.getReaderLists().getLastSequence(peer.getMemberId())) {
             finishReply(peer, request, reply);
             return;
         }
         Holder holder = getHolder(peer.getMemberId());
         holder.isReadingStore = true;
-        changeLog.readStoredChanges(peer, reply.getCursor(), page -> {
+        changeLog.getReaderLists().readPage(peer.getMemberId(), reply.getCursor(), page -> {
             holder.isReadingStore = false;
             reply.setCursor(page.cursor()).getChangesBuilder().addAllChanges(page.changes());
             if (page.isLast()) {
@@ -97,12 +102,32 @@ public final class LeaseGrantor {
     }
 
     private void sendReply(Peer peer, LeaseReply.Builder reply) {
+        reply.setBacklogSequence(changeLog.getBacklogLists().getLastSequence(peer.getMemberId()));
         NodeMessage message = NodeMessage.newBuilder().setLeaseReply(reply).build();
         context.runtime()
                 .events()
                 .countEvents(
                         EventCounts.Event.LISTED_CHANGES, reply.getChanges().getChangesCount());
         context.messenger().sendToMember(peer.getMemberId(), reply.getHasMore() ? Lane.BULK : Lane.CONTROL, message);
+    }
+
+    public void handleBacklogRequest(Peer peer, BacklogRequest request) {
+        changeLog.getBacklogLists().readPage(peer.getMemberId(), request.getCursor(), page -> {
+            BacklogPage.Builder reply = BacklogPage.newBuilder()
+                    .setRequestCursor(request.getCursor())
+                    .addAllChanges(page.changes())
+                    .setCursor(page.cursor())
+                    .setRemainingCount(page.remainingCount());
+            context.runtime()
+                    .events()
+                    .countEvents(
+                            EventCounts.Event.LISTED_CHANGES, page.changes().size());
+            context.messenger()
+                    .sendToMember(
+                            peer.getMemberId(),
+                            Lane.BULK,
+                            NodeMessage.newBuilder().setBacklogPage(reply).build());
+        });
     }
 
     /** Returns how long a grant that this node has issued so far can still be used at {@code site}. */
@@ -142,8 +167,20 @@ public final class LeaseGrantor {
         }
     }
 
+    /** Returns whether the peer may lack an accept that it should have had by now, and has not been told. */
     public boolean hasChangeBacklog(Peer peer) {
-        return changeLog.hasBacklog(peer, getHolder(peer.getMemberId()).cursor);
+        return hasUnreadLists(peer) || changeLog.hasOverdueAccept(peer);
+    }
+
+    /** Returns the live sites that have processed all their stored lists at this node. */
+    public int findInformedSites(VoterSet voters) {
+        return voters.selectSites(peer -> !peer.isSuspected() && !hasUnreadLists(peer));
+    }
+
+    private boolean hasUnreadLists(Peer peer) {
+        Holder holder = getHolder(peer.getMemberId());
+        return holder.cursor < changeLog.getReaderLists().getLastSequence(peer.getMemberId())
+                || holder.backlogCursor < changeLog.getBacklogLists().getLastSequence(peer.getMemberId());
     }
 
     private Holder getHolder(int memberId) {

@@ -8,12 +8,17 @@ import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.runtime.SiteSets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Requests a lease from each peer, and turns the peer's change list into marks before it uses the grant. */
 public final class LeaseHolder {
+    /** A long list is processed this many changes in each iteration, so that live traffic runs in between. */
+    private static final int MAX_CHANGES_PER_STEP = 128;
+
     private static final class Grantor {
         long cursor;
         long readerCursor;
@@ -27,11 +32,13 @@ public final class LeaseHolder {
 
     private final NodeContext context;
     private final PeerRecords peerRecords;
+    private final BacklogReader backlog;
     private final Map<Integer, Grantor> grantors = new HashMap<>();
 
-    public LeaseHolder(NodeContext context, PeerRecords peerRecords) {
+    public LeaseHolder(NodeContext context, PeerRecords peerRecords, BacklogReader backlog) {
         this.context = context;
         this.peerRecords = peerRecords;
+        this.backlog = backlog;
     }
 
     /** Returns whether this node holds usable grants from a majority of {@code voters}, itself included. */
@@ -42,6 +49,11 @@ public final class LeaseHolder {
             return nowNanos < grantor.usableUntilNanos && grantor.shardMapVersion >= voters.getEpoch();
         });
         return SiteSets.countSites(grantingSites) >= voters.getMajority();
+    }
+
+    /** Returns whether the marks also cover what this node has missed of the groups that it does not read locally. */
+    public boolean hasProcessedLists(VoterSet voters) {
+        return hasMajorityGrant(voters) && backlog.countUnprocessedChanges() == 0;
     }
 
     public boolean hasGrant(Peer peer) {
@@ -71,9 +83,11 @@ public final class LeaseHolder {
         }
         long nowNanos = context.getNowNanos();
         grantor.nextRequestNanos = nowNanos + context.getIntervals().getRetryNanos();
+        PeerRecord durable = peerRecords.getDurableRecord(peer.getMemberId());
         LeaseRequest.Builder request = LeaseRequest.newBuilder()
                 .setSentNanos(getLeaseNanos())
-                .setDurableCursor(peerRecords.getDurableCursor(peer.getMemberId()))
+                .setDurableCursor(durable.getCursor())
+                .setDurableBacklogCursor(durable.getBacklogCursor())
                 .setCursor(grantor.cursor)
                 .setReaderCursor(grantor.readerCursor)
                 .setAcknowledgedReplyId(grantor.lastReplyId);
@@ -90,8 +104,14 @@ public final class LeaseHolder {
             return;
         }
         grantor.lastReplyId = Math.max(grantor.lastReplyId, reply.getReplyId());
+        backlog.noteBacklog(peer, reply.getBacklogSequence());
         grantor.unprocessedCount = 1;
-        for (ListedChange change : reply.getChanges().getChangesList()) {
+        processChanges(peer, grantor, reply, reply.getChanges().getChangesList());
+    }
+
+    private void processChanges(Peer peer, Grantor grantor, LeaseReply reply, List<ListedChange> changes) {
+        int stepCount = Math.min(changes.size(), MAX_CHANGES_PER_STEP);
+        for (ListedChange change : changes.subList(0, stepCount)) {
             if (context.topology().findVoters(context.topology().computeShard(change.getGroupId())) != null) {
                 grantor.unprocessedCount++;
                 context.replicas().withReplica(change.getGroupId(), replica -> {
@@ -100,7 +120,12 @@ public final class LeaseHolder {
                 });
             }
         }
-        finishChange(peer, grantor, reply);
+        if (stepCount == changes.size()) {
+            finishChange(peer, grantor, reply);
+        } else {
+            List<ListedChange> remainingChanges = changes.subList(stepCount, changes.size());
+            context.runtime().timers().scheduleAfter(0, () -> processChanges(peer, grantor, reply, remainingChanges));
+        }
     }
 
     private void finishChange(Peer peer, Grantor grantor, LeaseReply reply) {
@@ -126,7 +151,7 @@ public final class LeaseHolder {
         Grantor grantor = grantors.get(peer.getMemberId());
         if (grantor == null) {
             grantor = new Grantor();
-            grantor.cursor = peerRecords.getDurableCursor(peer.getMemberId());
+            grantor.cursor = peerRecords.getDurableRecord(peer.getMemberId()).getCursor();
             grantors.put(peer.getMemberId(), grantor);
         }
         return grantor;

@@ -15,7 +15,7 @@ public final class PeerRecords {
     private final Topology topology;
     private final NodeRecord identity;
     private final Map<Integer, PeerRecord.Builder> records = new TreeMap<>();
-    private Map<Integer, Long> durableCursors = new HashMap<>();
+    private Map<Integer, PeerRecord> durableRecords = new HashMap<>();
     private boolean isChanged;
 
     public PeerRecords(BatchWriter batches, Topology topology, NodeRecord nodeRecord) {
@@ -24,7 +24,7 @@ public final class PeerRecords {
         identity = nodeRecord.toBuilder().clearPeers().build();
         for (PeerRecord record : nodeRecord.getPeersList()) {
             records.put(record.getMemberId(), record.toBuilder());
-            durableCursors.put(record.getMemberId(), record.getCursor());
+            durableRecords.put(record.getMemberId(), record);
         }
     }
 
@@ -32,8 +32,8 @@ public final class PeerRecords {
         return getBuilder(memberId).build();
     }
 
-    long getDurableCursor(int memberId) {
-        return durableCursors.getOrDefault(memberId, 0L);
+    PeerRecord getDurableRecord(int memberId) {
+        return durableRecords.getOrDefault(memberId, PeerRecord.getDefaultInstance());
     }
 
     /** Notes that the marks for the peer's changes through {@code cursor} are in the WAL, or in its open batch. */
@@ -43,6 +43,12 @@ public final class PeerRecords {
             record.setCursor(cursor);
             isChanged = true;
         }
+    }
+
+    /** Like {@link #advanceCursor}, for the peer's backlog. */
+    void advanceBacklogCursor(int memberId, long cursor) {
+        getBuilder(memberId).setBacklogCursor(cursor);
+        isChanged = true;
     }
 
     /**
@@ -86,13 +92,14 @@ public final class PeerRecords {
         isChanged = false;
         records.keySet().removeIf(memberId -> topology.findMember(memberId) == null);
         NodeRecord.Builder nodeRecord = identity.toBuilder();
-        Map<Integer, Long> savedCursors = new HashMap<>();
+        Map<Integer, PeerRecord> savedRecords = new HashMap<>();
         records.forEach((memberId, record) -> {
-            nodeRecord.addPeers(record.build());
-            savedCursors.put(memberId, record.getCursor());
+            PeerRecord saved = record.build();
+            nodeRecord.addPeers(saved);
+            savedRecords.put(memberId, saved);
         });
         batches.saveNodeRecord(nodeRecord.build());
-        batches.runAfterLazySync(() -> durableCursors = savedCursors);
+        batches.runAfterLazySync(() -> durableRecords = savedRecords);
     }
 
     private PeerRecord.Builder getBuilder(int memberId) {

@@ -146,9 +146,7 @@ public final class Learner {
             sendFetch(replica, site, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
         } else {
             replica.getActivity().nextFetchNanos = 0;
-            if (replica.hasRows()) {
-                retention.queryApplied(replica);
-            }
+            retention.reportCatchUp(replica, site);
         }
     }
 }

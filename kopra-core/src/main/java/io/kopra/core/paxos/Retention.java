@@ -59,12 +59,25 @@ public final class Retention {
     /** Tells {@code site} the applied position, once it is durable, if this is a full replica. */
     void reportApplied(Replica replica, int site) {
         if (isFullReplica(replica)) {
-            handleAppliedQuery(replica, site);
+            sendApplied(replica, site, false);
         }
     }
 
-    public void handleAppliedQuery(Replica replica, int site) {
+    /** Has {@code sourceSite} collect the other reports, since a node that is catching up is the busier of the two. */
+    void reportCatchUp(Replica replica, int sourceSite) {
+        if (replica.hasRows() && replica.getStablePosition() < replica.getCommitPosition()) {
+            sendApplied(replica, sourceSite, true);
+        }
+    }
+
+    public void handleAppliedQuery(Replica replica, int site, AppliedQuery query) {
+        context.replicas().logMarkIfBehind(replica, query.getLogEnd());
+        sendApplied(replica, site, false);
+    }
+
+    private void sendApplied(Replica replica, int site, boolean endsCatchUp) {
         Applied.Builder applied = Applied.newBuilder()
+                .setEndsCatchUp(endsCatchUp)
                 .setPosition(isFullReplica(replica) ? replica.getCommitPosition() : 0)
                 .setStablePosition(replica.getStablePosition());
         GroupMessage message =
@@ -80,14 +93,31 @@ public final class Retention {
         return replica.hasRows() && Placements.isRowSite(replica.getState().getPlacement(), context.getSite());
     }
 
+    /** Like {@link #queryApplied(Replica)}, unless the full replicas at {@code readySites} are too few to decide. */
+    public void queryAppliedIfDecidable(Replica replica, VoterSet voters, int readySites) {
+        if (SiteSets.countSites(
+                        readySites & Placements.getRowSites(replica.getState().getPlacement()))
+                >= voters.getMajority()) {
+            queryApplied(replica);
+        }
+    }
+
     /** Asks the full replicas how far they have applied, if this replica retains committed entries. */
     public void queryApplied(Replica replica) {
+        queryApplied(replica, SiteSets.ALL);
+    }
+
+    private void queryApplied(Replica replica, int sites) {
         if (replica.getStablePosition() < replica.getCommitPosition()) {
-            GroupMessage query = context.createMessage(replica)
-                    .setAppliedQuery(AppliedQuery.getDefaultInstance())
-                    .build();
+            AppliedQuery.Builder appliedQuery = AppliedQuery.newBuilder();
+            // A mark must be a log's end: it replaces every mark of a lower ballot, whatever their positions.
+            if (!replica.hasTail()) {
+                appliedQuery.setLogEnd(replica.getLogEnd());
+            }
+            GroupMessage query =
+                    context.createMessage(replica).setAppliedQuery(appliedQuery).build();
             context.sendLazily(
-                    replica, Placements.getRowSites(replica.getState().getPlacement()), query);
+                    replica, sites & Placements.getRowSites(replica.getState().getPlacement()), query);
             // The replies add up on the heap, so an eviction between two of them would lose the earlier one.
             replica.pin();
             context.runtime().timers().scheduleAfter(context.getIntervals().getRetryNanos(), replica::unpin);
@@ -98,6 +128,9 @@ public final class Retention {
         long[] positions = getAppliedPositions(replica, voters);
         positions[site] = Math.max(positions[site], applied.getPosition());
         logProgress(replica, 0, applied.getStablePosition());
+        if (applied.getEndsCatchUp()) {
+            queryApplied(replica, ~SiteSets.of(site));
+        }
     }
 
     /** Tells every voter the stable position, if the reports have moved it. */

@@ -11,6 +11,7 @@ import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PlacementRefresh;
 import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.WorkKind;
 import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.write.PlacementPolicy;
 import java.util.HashSet;
@@ -19,8 +20,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Starts a placement change for a group that is read but not written, since a change usually rides on a write: makes a
- * site that reads it often a reader, and moves its leadership to where the reads are served.
+ * Starts a placement change that no write carries: makes a site that reads the group often a reader, and moves the
+ * group's leadership to where the reads are served, or back to its home.
  */
 public final class ReaderPromotion {
     /** Bounds the elections and entries that reads cause, as when a site fails or returns. */
@@ -61,6 +62,17 @@ public final class ReaderPromotion {
         // A successor waits for a second read, because most groups are not read again during an outage.
         if (leaderChoice.canTakeBack(replica, voters)
                 || (leaderSite == context.getSite() && ++replica.getActivity().quorumReadCount > 1)) {
+            refreshPlacement(replica);
+        }
+    }
+
+    /**
+     * Takes over the group if this node is its home and is ready. Called when no client is likely to wait for the
+     * election: after a leader at another site has finished a write, and in the background.
+     */
+    public void takeGroupBack(Replica replica) {
+        if (WorkKind.AWAY.isIn(replica.getWorkKinds())
+                && leaderChoice.canTakeBack(replica, context.getVoters(replica))) {
             refreshPlacement(replica);
         }
     }

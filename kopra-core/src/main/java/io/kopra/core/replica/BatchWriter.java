@@ -95,9 +95,13 @@ public final class BatchWriter {
 
     /** Returns whether the oldest unsynced batch has waited so long that peers should go around this node. */
     public boolean isStalled() {
+        return getSyncWaitNanos() > runtime.intervals().getLinkTimeoutNanos();
+    }
+
+    /** Returns how long the oldest unsynced batch has waited, or 0 if there is none. */
+    public long getSyncWaitNanos() {
         Long submitNanos = unsyncedSubmitNanos.peek();
-        return submitNanos != null
-                && runtime.getNowNanos() - submitNanos > runtime.intervals().getLinkTimeoutNanos();
+        return submitNanos == null ? 0 : runtime.getNowNanos() - submitNanos;
     }
 
     /** Returns whether storage is so far behind that no more entries may be added. */

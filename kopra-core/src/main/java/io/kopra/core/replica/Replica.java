@@ -251,6 +251,10 @@ public final class Replica {
         if (mark != null || needsRows()) {
             return kinds | WorkKind.BEHIND.getMask();
         }
+        Placement placement = state.getPlacement();
+        if (promisedBallot.getSite() != site && placement.getHomeSite() == site && Placements.isAssigned(placement)) {
+            kinds |= WorkKind.AWAY.getMask();
+        }
         if (hasTail()) {
             return kinds | WorkKind.TAIL.getMask();
         }

@@ -65,6 +65,9 @@ public final class ReplicaCache {
 
     private int waitingActionCount;
 
+    /** The mask of the kinds that have gained a key in the store's work index since {@link #pollIndexedKinds}. */
+    private int indexedKinds;
+
     public ReplicaCache(NodeRuntime runtime, Topology topology, BatchWriter batches, RecoveredState recovered) {
         this.runtime = runtime;
         this.topology = topology;
@@ -215,6 +218,7 @@ public final class ReplicaCache {
         Mark mark = replica.getMark();
         if (!replica.accountsFor(accept.getBallot(), accept.getPosition())
                 && (mark == null || !Ballots.selectHigherMark(mark, accept).equals(mark))) {
+            runtime.events().countEvents(EventCounts.Event.MARKED_GROUPS, mark == null ? 1 : 0);
             logRecord(replica, GroupRecord.newBuilder().setMark(accept));
         }
     }
@@ -253,6 +257,13 @@ public final class ReplicaCache {
             requestedWriteBacks.add(replica);
             batches.startLinger();
         }
+    }
+
+    /** Returns the mask of the {@link WorkKind}s that have gained a key in the store since the previous call. */
+    public int pollIndexedKinds() {
+        int kinds = indexedKinds;
+        indexedKinds = 0;
+        return kinds;
     }
 
     /** Writes back every replica that is dirty now, a batch at a time, and runs {@code onStored} when the store has them. */
@@ -321,6 +332,10 @@ public final class ReplicaCache {
         }
         runtime.events().countEvent(EventCounts.Event.WRITTEN_HEADERS);
         replica.lastSequence = batches.getOpenSequence();
+        int addedKinds = replica.getWorkKinds() & ~replica.storedWorkKinds;
+        if (addedKinds != 0) {
+            batches.runAfterWrite(() -> indexedKinds |= addedKinds);
+        }
         ReplicaCodec.storeReplica(replica, cacheHeader(replica), batches.getOpenWrites());
         if (replica.heapEntries != null) {
             long storedCommitPosition = replica.commitPosition;

@@ -23,7 +23,6 @@ public final class StoreKeys {
     /** Before a shard's index: the WAL batch that last deleted the shard's replicas. */
     static final ByteString DROP_SEQUENCES = ByteString.copyFromUtf8("d");
 
-    private static final byte CHANGE_LIST_TAG = 'c';
     private static final byte WORK_INDEX_TAG = 'w';
     private static final int GROUP_ID_OFFSET = 8;
 
@@ -83,9 +82,9 @@ public final class StoreKeys {
         return groupKey.concat(encodeLong(position));
     }
 
-    public static ByteString createChangeListKey(int memberId, long sequence) {
+    public static ByteString createChangeListKey(ChangeListKind kind, int memberId, long sequence) {
         return wrapKey(
-                ByteBuffer.allocate(13).put(CHANGE_LIST_TAG).putInt(memberId).putLong(sequence));
+                ByteBuffer.allocate(13).put(kind.getTag()).putInt(memberId).putLong(sequence));
     }
 
     /** Returns the position of an entry key, or the sequence of a change list key. */

@@ -9,7 +9,9 @@ public enum WorkKind {
     /** It retains committed entries that are not known to be stable. */
     RETAINED(2),
     /** It holds rows, and they include undelivered messages. */
-    OUTBOX(3);
+    OUTBOX(3),
+    /** It is the group's home and has caught up, and another site has the highest known ballot. */
+    AWAY(4);
 
     private final byte tag;
 

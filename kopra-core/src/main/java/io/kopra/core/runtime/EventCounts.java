@@ -21,6 +21,7 @@ public final class EventCounts {
         FOLLOWER_LOCAL_READS,
         QUORUM_READS,
         LISTED_CHANGES,
+        MARKED_GROUPS,
         FETCHES,
         LEARNED_ENTRIES,
         SKIPS,

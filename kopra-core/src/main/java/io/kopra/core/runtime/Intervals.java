@@ -13,6 +13,11 @@ public record Intervals(long leaseNanos, double driftMargin) {
         return new Intervals(timing.leaseDuration().toNanos(), 2 * timing.maxClockDrift());
     }
 
+    /** 2.5 ms: between the steps of background work. Small steps keep each pause of live traffic short. */
+    public long getStepNanos() {
+        return leaseNanos / 800;
+    }
+
     /** 20 ms: how long a record or message that nobody waits for may wait for a batch to join. */
     public long getLingerNanos() {
         return leaseNanos / 100;

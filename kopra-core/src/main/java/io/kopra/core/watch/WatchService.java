@@ -50,7 +50,7 @@ public final class WatchService {
         long afterPosition = call.getRequest().getWatch().getAfterPosition();
         long deadlineNanos = call.getOrigin().deadlineNanos();
         Consumer<Response> onResponse = call.detachCall();
-        if (isBehind(replica, afterPosition) || !leases.hasMajorityGrant(voters)) {
+        if (isBehind(replica, afterPosition) || !leases.hasProcessedLists(voters)) {
             // Here, "no change" would hide commits for as long as the replica stays behind.
             deadlineNanos = Math.min(
                     deadlineNanos,

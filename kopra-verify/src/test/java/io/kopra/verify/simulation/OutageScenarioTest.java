@@ -9,7 +9,10 @@ import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import java.util.List;
 import java.util.Set;
@@ -67,6 +70,68 @@ class OutageScenarioTest {
         assertThat(script.commitWrites(A, List.of(GROUP_ID), 5)).isLessThan(2 * ROUND_TRIP_NANOS);
         script.auditCluster();
         assertThat(script.getCounter(C, "elections")).isZero();
+    }
+
+    @Test
+    void returningSiteHearsOfMissedWritesFromTheLeaderAloneAndCatchesUpWithoutIt() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(100);
+        script.createGroups(groupIds);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable heal = script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(5 * LEASE_NANOS);
+        script.getMachine(A).cutPower();
+        long listedCount = script.getCounter(B, "listed_changes");
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.getCounter(B, "listed_changes") - listedCount).isLessThan(groupIds.size() / 10);
+        assertThat(script.getCounter(C, "learned_entries")).isGreaterThanOrEqualTo(groupIds.size());
+    }
+
+    @Test
+    void homeTakesBackIdleGroupsAtALimitedRateWithOneElectionEach() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(300);
+        script.createGroups(groupIds);
+        Runnable heal = script.isolateSites(A);
+        script.runFor(2 * LEASE_NANOS);
+        script.commitWrites(D, groupIds, 1);
+        long electionCount = script.getCounter(A, "elections");
+        long successorElectionCount = script.getCounter(B, "elections");
+        heal.run();
+        script.runUntil(() -> script.getCounter(A, "elections") > electionCount);
+        script.runFor(LEASE_NANOS / 20);
+        assertThat(script.getCounter(A, "elections") - electionCount).isLessThan(100);
+
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(groupIds)
+                .allMatch(groupId -> script.describeReplica(groupId, A).getIsLeader());
+        assertThat(script.getCounter(A, "elections")).isEqualTo(electionCount + groupIds.size());
+        assertThat(script.getCounter(B, "elections")).isEqualTo(successorElectionCount);
+        script.auditCluster();
+    }
+
+    @Test
+    void returningSiteReadsLocallyBeforeItHasReadItsBacklog() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(50);
+        script.createGroups(groupIds);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable heal = script.isolateSites(C);
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable releaseBacklog = script.addRule(transmission -> {
+            if (transmission.containsNodeMessage(NodeMessage.KindCase.BACKLOG_PAGE)) {
+                transmission.dropFrame();
+            }
+        });
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+        NodeStatus status = script.getMachine(C).getStatus();
+        assertThat(status.getPeersList()).allMatch(PeerStatus::getHasGrant);
+        assertThat(status.getLaggingGroupCount()).isPositive();
+        script.makeReader(GROUP_ID, C);
+        releaseBacklog.run();
+        script.auditCluster();
     }
 
     @Test

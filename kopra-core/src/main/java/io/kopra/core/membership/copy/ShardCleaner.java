@@ -7,6 +7,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.replica.ChangeListKind;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
@@ -61,12 +62,14 @@ public final class ShardCleaner {
         }
         if (removedMemberCount != shardMap.getLastMemberId() - shardMap.getMembersCount()) {
             removedMemberCount = shardMap.getLastMemberId() - shardMap.getMembersCount();
-            deleteChangeLists(shardMap);
+            for (ChangeListKind kind : ChangeListKind.values()) {
+                deleteChangeLists(kind, shardMap);
+            }
         }
     }
 
     /** The map lists its members by ascending id, so the ids between two of them have been removed. */
-    private void deleteChangeLists(ShardMap shardMap) {
+    private void deleteChangeLists(ChangeListKind kind, ShardMap shardMap) {
         int firstRemovedId = 1;
         List<Integer> endIds = new ArrayList<>();
         shardMap.getMembersList().forEach(member -> endIds.add(member.getMemberId()));
@@ -76,8 +79,8 @@ public final class ShardCleaner {
                 context.batches()
                         .addWrite(new StoreWrite.DeleteRange(
                                 Table.METADATA,
-                                StoreKeys.createChangeListKey(firstRemovedId, 0),
-                                StoreKeys.createChangeListKey(endId, 0)));
+                                StoreKeys.createChangeListKey(kind, firstRemovedId, 0),
+                                StoreKeys.createChangeListKey(kind, endId, 0)));
             }
             firstRemovedId = endId + 1;
         }

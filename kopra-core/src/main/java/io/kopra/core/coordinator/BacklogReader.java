@@ -1,0 +1,162 @@
+package io.kopra.core.coordinator;
+
+import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.BacklogPage;
+import io.kopra.core.proto.BacklogRequest;
+import io.kopra.core.proto.ListedChange;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.replica.Replica;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Reads the peers' lists of the accepts that this node has missed and that no lease depends on. A group is marked only
+ * when its repair can start, so the mark is usually gone before the header is written (journal/catch-up.md).
+ */
+public final class BacklogReader {
+    /** The next page is requested when fewer changes than this are waiting. */
+    private static final int PREFETCH_CHANGES = 8_192;
+
+    private static final class Page {
+        final long cursor;
+        int unmarkedCount;
+
+        Page(long cursor, int unmarkedCount) {
+            this.cursor = cursor;
+            this.unmarkedCount = unmarkedCount;
+        }
+    }
+
+    private record WaitingChange(ListedChange change, Page page) {}
+
+    /** The progress through one peer's backlog. */
+    private static final class Source {
+        final int memberId;
+        final ArrayDeque<Page> pages = new ArrayDeque<>();
+        final ArrayDeque<WaitingChange> changes = new ArrayDeque<>();
+        long receivedCursor;
+        long lastSequence;
+        long remainingCount;
+        long nextRequestNanos;
+
+        Source(int memberId, long receivedCursor) {
+            this.memberId = memberId;
+            this.receivedCursor = receivedCursor;
+        }
+    }
+
+    private final NodeContext context;
+    private final PeerRecords peerRecords;
+    private final Map<Integer, Source> sources = new HashMap<>();
+    /** The sources that have waiting changes, in round-robin order. */
+    private final ArrayDeque<Source> readySources = new ArrayDeque<>();
+
+    private int loadingCount;
+
+    public BacklogReader(NodeContext context, PeerRecords peerRecords) {
+        this.context = context;
+        this.peerRecords = peerRecords;
+    }
+
+    /** Notes that the peer's backlog reaches {@code lastSequence}. Each lease reply does, which also retries a request. */
+    void noteBacklog(Peer peer, long lastSequence) {
+        Source source = getSource(peer);
+        source.lastSequence = Math.max(source.lastSequence, lastSequence);
+        requestPageIfDue(source);
+    }
+
+    private void requestPageIfDue(Source source) {
+        if (source.receivedCursor < source.lastSequence
+                && source.changes.size() < PREFETCH_CHANGES
+                && context.getNowNanos() >= source.nextRequestNanos) {
+            source.nextRequestNanos =
+                    context.getNowNanos() + context.getIntervals().getSettleNanos();
+            NodeMessage request = NodeMessage.newBuilder()
+                    .setBacklogRequest(BacklogRequest.newBuilder().setCursor(source.receivedCursor))
+                    .build();
+            context.messenger().sendToMember(source.memberId, Lane.BULK, request);
+        }
+    }
+
+    public void handlePage(Peer peer, BacklogPage reply) {
+        Source source = getSource(peer);
+        if (reply.getRequestCursor() != source.receivedCursor) {
+            return;
+        }
+        source.receivedCursor = reply.getCursor();
+        source.remainingCount = reply.getRemainingCount();
+        source.nextRequestNanos = 0;
+        Page page = new Page(reply.getCursor(), reply.getChangesCount());
+        source.pages.add(page);
+        if (source.changes.isEmpty() && page.unmarkedCount > 0) {
+            readySources.add(source);
+        }
+        reply.getChangesList().forEach(change -> source.changes.add(new WaitingChange(change, page)));
+        advanceCursor(source);
+        requestPageIfDue(source);
+    }
+
+    public boolean hasWaitingChange() {
+        return !readySources.isEmpty();
+    }
+
+    /** Returns the number of changes whose replicas are being read from the store. */
+    public int getLoadingCount() {
+        return loadingCount;
+    }
+
+    /** Marks the group of the next waiting change if it is behind, and passes its replica to {@code onProcessed}. */
+    public void processChange(Consumer<Replica> onProcessed) {
+        Source source = readySources.remove();
+        WaitingChange waiting = source.changes.remove();
+        if (!source.changes.isEmpty()) {
+            readySources.add(source);
+        }
+        requestPageIfDue(source);
+        String groupId = waiting.change().getGroupId();
+        if (context.topology().findVoters(context.topology().computeShard(groupId)) == null) {
+            finishChange(source, waiting.page());
+            return;
+        }
+        loadingCount++;
+        context.replicas().withReplica(groupId, replica -> {
+            loadingCount--;
+            context.replicas().logMarkIfBehind(replica, waiting.change().getMark());
+            finishChange(source, waiting.page());
+            onProcessed.accept(replica);
+        });
+    }
+
+    private void finishChange(Source source, Page page) {
+        page.unmarkedCount--;
+        advanceCursor(source);
+    }
+
+    private void advanceCursor(Source source) {
+        while (!source.pages.isEmpty() && source.pages.element().unmarkedCount == 0) {
+            peerRecords.advanceBacklogCursor(source.memberId, source.pages.remove().cursor);
+        }
+    }
+
+    /** Returns about how many changes have yet to be processed, and 0 only if no unsuspected peer has announced one. */
+    public long countUnprocessedChanges() {
+        long count = loadingCount;
+        for (Peer peer : context.topology().getPeers()) {
+            Source source = getSource(peer);
+            boolean hasMorePages = source.receivedCursor < source.lastSequence && !peer.isSuspected();
+            count += source.changes.size() + (hasMorePages ? Math.max(1, source.remainingCount) : 0);
+        }
+        return count;
+    }
+
+    private Source getSource(Peer peer) {
+        return sources.computeIfAbsent(
+                peer.getMemberId(),
+                memberId -> new Source(
+                        memberId, peerRecords.getDurableRecord(memberId).getBacklogCursor()));
+    }
+}

@@ -38,6 +38,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
 
     private static final byte[] PROGRESS_KEY = "progress".getBytes(US_ASCII);
     private static final int DEFAULT_COLUMN_FAMILY_ID = 0;
+    private static final double ROW_CACHE_FRACTION = 0.125;
 
     private final RocksDB database;
     private final RocksOptions options;
@@ -45,12 +46,15 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
     private final List<RocksTable> tables = new ArrayList<>();
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final SpaceReclaimer reclaimer;
+    private final RowCache rowCache;
     private final ReadGate gate = new ReadGate();
     private final Set<SharedSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
     private volatile SharedSnapshot latestSnapshot;
     private volatile Consumer<Throwable> readFailureListener = _ -> {};
 
-    private RocksStore(RocksDB database, RocksOptions options, List<ColumnFamilyHandle> columnFamilies) {
+    private RocksStore(
+            RocksDB database, RocksOptions options, List<ColumnFamilyHandle> columnFamilies, RowCache rowCache) {
+        this.rowCache = rowCache;
         this.database = database;
         this.options = options;
         this.columnFamilies = columnFamilies;
@@ -59,7 +63,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
                     database, columnFamilies.get(tables.size() + 1), RocksOptions.hasPrefixFilter(table)));
         }
         this.reclaimer = new SpaceReclaimer(database, getTable(Table.ROWS).getColumnFamily());
-        this.latestSnapshot = createSnapshot();
+        this.latestSnapshot = createSnapshot(0);
     }
 
     /**
@@ -94,7 +98,8 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
     }
 
     private static RocksStore openDatabase(Path directory, long memoryBytes) throws IOException {
-        RocksOptions options = new RocksOptions(memoryBytes);
+        long rowCacheBytes = (long) (memoryBytes * ROW_CACHE_FRACTION);
+        RocksOptions options = new RocksOptions(memoryBytes - rowCacheBytes);
         try {
             List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
             RocksDB database = RocksDB.open(
@@ -102,7 +107,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
                     directory.toString(),
                     options.createColumnFamilies(),
                     columnFamilies);
-            return new RocksStore(database, options, columnFamilies);
+            return new RocksStore(database, options, columnFamilies, new RowCache(rowCacheBytes));
         } catch (RocksDBException e) {
             options.close();
             throw RocksFailures.translateFailure(e);
@@ -119,9 +124,9 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         SharedSnapshot previousSnapshot = latestSnapshot;
         WriteBatchEncoder encoder = new WriteBatchEncoder();
         encoder.addPointWrite(DEFAULT_COLUMN_FAMILY_ID, PROGRESS_KEY, encodeProgress(progress));
-        Map<Table, WriteSet> writeSets = WriteSets.groupByTable(writes);
+        Map<Table, WriteSet.NetEffect> effects = WriteSets.computeNetEffects(writes);
         try {
-            for (Map.Entry<Table, WriteSet> entry : writeSets.entrySet()) {
+            for (Map.Entry<Table, WriteSet.NetEffect> entry : effects.entrySet()) {
                 getTable(entry.getKey()).encodeWrites(entry.getValue(), previousSnapshot.snapshot, encoder);
             }
             try (WriteBatch batch = encoder.buildBatch()) {
@@ -130,10 +135,12 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         } catch (RocksDBException e) {
             throw RocksFailures.translateFailure(e);
         }
-        latestSnapshot = createSnapshot();
+        long version = previousSnapshot.version + 1;
+        rowCache.applyWrite(version, effects.getOrDefault(Table.ROWS, WriteSet.NetEffect.NONE));
+        latestSnapshot = createSnapshot(version);
         previousSnapshot.close();
         tables.forEach(RocksTable::closeIdleIterators);
-        if (writeSets.containsKey(Table.ROWS)) {
+        if (effects.containsKey(Table.ROWS)) {
             reclaimer.recordWrite();
         }
     }
@@ -243,6 +250,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
             openSnapshots.forEach(SharedSnapshot::releaseNativeObjects);
             database.close();
             reclaimer.close();
+            rowCache.close();
             writeOptions.close();
             options.close();
         }
@@ -253,8 +261,8 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         return tables.get(table.ordinal());
     }
 
-    private SharedSnapshot createSnapshot() {
-        SharedSnapshot snapshot = new SharedSnapshot(database.getSnapshot());
+    private SharedSnapshot createSnapshot(long version) {
+        SharedSnapshot snapshot = new SharedSnapshot(database.getSnapshot(), version);
         openSnapshots.add(snapshot);
         return snapshot;
     }
@@ -262,10 +270,12 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
     /** A reference-counted snapshot. The store holds one reference for as long as the snapshot is the latest. */
     private final class SharedSnapshot implements StoreSnapshot {
         private final Snapshot snapshot;
+        private final long version;
         private final ReadOptions readOptions;
         private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-        SharedSnapshot(Snapshot snapshot) {
+        SharedSnapshot(Snapshot snapshot, long version) {
+            this.version = version;
             this.snapshot = snapshot;
             this.readOptions = new ReadOptions().setSnapshot(snapshot);
         }
@@ -278,12 +288,23 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         public @Nullable ByteString getValue(Table table, ByteString key) {
             beginRead();
             try {
-                return getTable(table).getValue(readOptions, key);
+                return table == Table.ROWS
+                        ? getRow(key.toByteArray())
+                        : getTable(table).getValue(readOptions, key.toByteArray());
             } catch (RocksDBException e) {
                 throw reportReadFailure(e);
             } finally {
                 gate.exitGate();
             }
+        }
+
+        private @Nullable ByteString getRow(byte[] key) throws RocksDBException {
+            RowCache.CachedRow row = rowCache.findRow(key, version);
+            if (row == null) {
+                row = new RowCache.CachedRow(version, getTable(Table.ROWS).getValue(readOptions, key));
+                rowCache.addRow(key, row);
+            }
+            return row.value();
         }
 
         @Override

@@ -52,8 +52,8 @@ final class RocksTable implements AutoCloseable {
     }
 
     @Nullable
-    ByteString getValue(ReadOptions options, ByteString key) throws RocksDBException {
-        byte[] value = database.get(columnFamily, options, key.toByteArray());
+    ByteString getValue(ReadOptions options, byte[] key) throws RocksDBException {
+        byte[] value = database.get(columnFamily, options, key);
         return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
     }
 
@@ -81,9 +81,10 @@ final class RocksTable implements AutoCloseable {
         }
     }
 
-    /** Encodes the net effect of {@code writes} on the state in {@code latestSnapshot}. */
-    void encodeWrites(WriteSet writes, Snapshot latestSnapshot, WriteBatchEncoder encoder) throws RocksDBException {
-        for (KeyRange range : writes.computeClearedRanges()) {
+    /** Encodes {@code effect} for the state in {@code latestSnapshot}. */
+    void encodeWrites(WriteSet.NetEffect effect, Snapshot latestSnapshot, WriteBatchEncoder encoder)
+            throws RocksDBException {
+        for (KeyRange range : effect.clearedRanges()) {
             List<byte[]> keys = listFewKeys(latestSnapshot, range);
             if (keys == null) {
                 encoder.addRangeTombstone(columnFamilyId, range);
@@ -91,7 +92,7 @@ final class RocksTable implements AutoCloseable {
                 keys.forEach(key -> encoder.addPointWrite(columnFamilyId, key, null));
             }
         }
-        for (WriteSet.PointWrite write : writes.computeSurvivingWrites()) {
+        for (WriteSet.PointWrite write : effect.pointWrites()) {
             encoder.addPointWrite(columnFamilyId, write.key(), write.value());
         }
     }

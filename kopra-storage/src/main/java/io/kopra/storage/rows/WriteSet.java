@@ -21,6 +21,11 @@ final class WriteSet {
     @SuppressWarnings("ArrayRecordComponent") // Sorting compares the arrays directly; equals is never called.
     record PointWrite(byte[] key, @Nullable ByteString value, int order) {}
 
+    /** The ranges to clear, disjoint and in key order, and then the point writes in key order. */
+    record NetEffect(List<KeyRange> clearedRanges, List<PointWrite> pointWrites) {
+        static final NetEffect NONE = new NetEffect(List.of(), List.of());
+    }
+
     private record RangeDelete(KeyRange range, int order) {}
 
     private final List<PointWrite> pointWrites = new ArrayList<>();
@@ -40,8 +45,12 @@ final class WriteSet {
         return pointWrites.size() + rangeDeletes.size();
     }
 
+    NetEffect computeNetEffect() {
+        return new NetEffect(computeClearedRanges(), computeSurvivingWrites());
+    }
+
     /** Returns the union of the deleted ranges, as disjoint ranges in key order. */
-    List<KeyRange> computeClearedRanges() {
+    private List<KeyRange> computeClearedRanges() {
         List<KeyRange> ranges = new ArrayList<>();
         for (RangeDelete delete : sortRangeDeletes()) {
             KeyRange range = delete.range();
@@ -56,7 +65,7 @@ final class WriteSet {
     }
 
     /** Returns, in key order, the last write to each key unless a later range delete covers it. */
-    List<PointWrite> computeSurvivingWrites() {
+    private List<PointWrite> computeSurvivingWrites() {
         // The sort is stable, so the writes to one key stay in order.
         pointWrites.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
         List<RangeDelete> deletes = sortRangeDeletes();

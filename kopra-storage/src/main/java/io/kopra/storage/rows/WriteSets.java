@@ -18,10 +18,12 @@ final class WriteSets {
 
     private WriteSets() {}
 
-    static Map<Table, WriteSet> groupByTable(List<StoreWrite> writes) {
+    static Map<Table, WriteSet.NetEffect> computeNetEffects(List<StoreWrite> writes) {
         WriteSets result = new WriteSets();
         writes.forEach(result::addWrite);
-        return result.writeSets;
+        Map<Table, WriteSet.NetEffect> effects = new EnumMap<>(Table.class);
+        result.writeSets.forEach((table, writeSet) -> effects.put(table, writeSet.computeNetEffect()));
+        return effects;
     }
 
     private void addWrite(StoreWrite write) {

@@ -13,6 +13,11 @@ public interface StoreSnapshot extends AutoCloseable {
     @Nullable
     ByteString getValue(Table table, ByteString key);
 
+    /** Returns whether a get of this key in {@link Table#ROWS} would be answered from memory now. It never blocks. */
+    default boolean isRowCached(ByteString key) {
+        return false;
+    }
+
     /** Visits the keys from {@code start} up to, and excluding, {@code end}, in unsigned byte order or its reverse. */
     void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor);
 

@@ -10,4 +10,12 @@ public interface Workers {
      * in any order, and one that blocks must not delay the others. A job that throws stops the process.
      */
     <T> void submitJob(Supplier<T> job, Consumer<T> onResult);
+
+    /**
+     * Like {@link #submitJob}, for a job that reads no disk and takes less time than a hand-off to another thread. It may
+     * run before this call returns; {@code onResult} never does.
+     */
+    default <T> void submitShortJob(Supplier<T> job, Consumer<T> onResult) {
+        submitJob(job, onResult);
+    }
 }

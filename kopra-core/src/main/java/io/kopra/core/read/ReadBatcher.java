@@ -1,5 +1,7 @@
 package io.kopra.core.read;
 
+import io.kopra.core.environment.Workers;
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Response;
 import io.kopra.core.NodeContext;
@@ -55,7 +57,7 @@ final class ReadBatcher {
         if (!replica.exceedsUnwrittenEffects(MAX_UNSHARED_EFFECTS, MAX_UNSHARED_BYTES)) {
             ReadService.RowQuery query = starter.startRead(replica, call);
             if (query != null) {
-                context.replicas().queryRows(replica, query::executeQueries, query::sendResponse);
+                submitQuery(query, context.replicas().openRowView(replica));
             }
             return;
         }
@@ -66,6 +68,20 @@ final class ReadBatcher {
         }
         batch.waitingCalls.add(call);
         startJob(replica, batch);
+    }
+
+    private void submitQuery(ReadService.RowQuery query, RowView rows) {
+        Supplier<Response> job = () -> {
+            try (rows) {
+                return query.executeQueries(rows);
+            }
+        };
+        Workers workers = context.runtime().environment().workers();
+        if (query.isShort(rows)) {
+            workers.submitShortJob(job, query::sendResponse);
+        } else {
+            workers.submitJob(job, query::sendResponse);
+        }
     }
 
     private void startJob(Replica replica, Batch batch) {

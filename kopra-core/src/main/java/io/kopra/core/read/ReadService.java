@@ -1,5 +1,6 @@
 package io.kopra.core.read;
 
+import io.kopra.core.replica.RowView;
 import io.kopra.api.KopraException;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Consistency;
@@ -181,6 +182,10 @@ public final class ReadService {
             this.call = call;
             this.state = state;
             this.response = response;
+        }
+
+        boolean isShort(RowView rows) {
+            return QueryExecutor.areCachedGets(call.getRequest().getRead().getQueriesList(), state, rows::isCached);
         }
 
         Response executeQueries(RowReader rows) {

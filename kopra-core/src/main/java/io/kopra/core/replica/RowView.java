@@ -39,6 +39,11 @@ public final class RowView implements RowReader, AutoCloseable {
         return overlay.readThrough(storedRows).scanRows(scan);
     }
 
+    /** Returns whether a get of {@code key} would need no disk and no decoding of effects. It never blocks. */
+    public boolean isCached(ByteString key) {
+        return overlay.getEffectsCount() == 0 && snapshot.isRowCached(groupKey.concat(key));
+    }
+
     /** Passes the rows from {@code startKey} on to {@code visitor} while it returns true. */
     public void visitRows(ByteString startKey, Predicate<Row> visitor) {
         for (ByteString nextKey = startKey; ; ) {

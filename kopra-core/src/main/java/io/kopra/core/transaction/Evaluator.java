@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.proto.GroupState;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
@@ -28,6 +29,9 @@ public final class Evaluator {
             KopraException.createError(ErrorCode.CONDITION_FAILED, "The receiving group is deleted");
     private static final RequestError HANDLER_TIMED_OUT =
             KopraException.createError(ErrorCode.PROCEDURE_TIMEOUT, "The message's handler timed out repeatedly");
+
+    private static final int MAX_SHORT_MUTATIONS = 16;
+    private static final int MAX_SHORT_BYTES = 16 << 10;
 
     private final TransactionRecords transactionRecords;
     private final ActionExecutor actionExecutor;
@@ -77,6 +81,17 @@ public final class Evaluator {
             case DELETE_GROUP, SET_PLACEMENT -> true;
             case PROCEDURE_CALL, RESTORE_CHUNK, IMPORT_ROWS, ACTION_NOT_SET -> false;
         };
+    }
+
+    /** Returns whether {@code call} is a small optimistic commit whose evaluation reads no row. */
+    public static boolean isShort(Call call, GroupState state) {
+        CommitRequest commit = call.getRequest().getCommit();
+        return commit.hasWrites()
+                && commit.getWrites().getMessagesCount() == 0
+                && commit.getWrites().getMutationsCount() <= MAX_SHORT_MUTATIONS
+                && commit.getSerializedSize() <= MAX_SHORT_BYTES
+                && call.getDeliveryReceiptsCount() == 0
+                && TransactionRecords.isNewest(new TransactionId(commit.getTransactionId()), state);
     }
 
     private static boolean isDeleteStep(Step step) {

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
@@ -18,6 +19,8 @@ import java.util.function.LongConsumer;
 
 /** Executes the validated queries of a read request. It may run on any thread. */
 public final class QueryExecutor {
+    private static final int MAX_CACHED_GETS = 4;
+
     private QueryExecutor() {}
 
     /**
@@ -49,6 +52,19 @@ public final class QueryExecutor {
             }
         }
         return results;
+    }
+
+    /** Returns whether {@code queries} are a few gets of rows whose stored keys pass {@code isCached}. */
+    public static boolean areCachedGets(List<Query> queries, GroupState state, Predicate<ByteString> isCached) {
+        if (queries.size() > MAX_CACHED_GETS) {
+            return false;
+        }
+        for (Query query : queries) {
+            if (!query.hasGet() || !isCached.test(RowSpace.getUserSpace(state).encodeKey(query.getGet()))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static QueryResult getRow(ByteString key, RowReader userRows) {

@@ -31,6 +31,11 @@ final class TransactionRecords {
         this.windowMillis = deduplicationWindow.toMillis();
     }
 
+    /** Returns whether {@code id} is newer than every id that the group has stored, and so has no row. */
+    static boolean isNewest(TransactionId id, GroupState state) {
+        return !id.isNamed() && id.getCreationTimeMillis() > state.getHighestTransactionMillis();
+    }
+
     /** Returns the first response of {@code id} or a refusal of its age, or null if {@code id} may execute. */
     @Nullable
     Response findResponse(TransactionId id, boolean isResend, EvaluationContext context) {
@@ -43,7 +48,7 @@ final class TransactionRecords {
             return createTooOldResponse(creationMillis, context);
         }
         Response firstResponse =
-                creationMillis > state.getHighestTransactionMillis() ? null : readResponse(id, context);
+                isNewest(id, state) ? null : readResponse(id, context);
         // The next rise would delete the row of such an id at once. A first copy can still be given a new id.
         boolean expiresEarly =
                 creationMillis < Math.min(state.getNextTransactionFloorMillis(), context.wallMillis() - windowMillis);

@@ -108,6 +108,11 @@ final class EvaluationJob {
         };
     }
 
+    /** Returns whether the job costs less than its hand-off to a worker. */
+    boolean isShort() {
+        return inputs.size() == 1 && Evaluator.isShort(inputs.getFirst().extendedCall(), start.state());
+    }
+
     List<Input> getInputs() {
         return inputs;
     }

@@ -1,5 +1,7 @@
 package io.kopra.core.write;
 
+import io.kopra.core.environment.Workers;
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.CommitRequest;
@@ -154,12 +156,22 @@ public final class WritePipeline {
                 new EvaluationContext(replica.getLastPosition(), createState(replica, placement), rows, wallMillis);
         EvaluationJob job = new EvaluationJob(evaluator, inputs, rows, overlay, start, maxBytes);
         queue.job = job;
-        context.runtime().environment().workers().submitJob(job::evaluateCalls, _ -> {
+        submitJob(replica, job);
+    }
+
+    private void submitJob(Replica replica, EvaluationJob job) {
+        Consumer<EvaluationJob> onFinished = _ -> {
             job.isFinished = true;
             if (replica.isPinned()) {
                 context.replicas().markChanged(replica);
             }
-        });
+        };
+        Workers workers = context.runtime().environment().workers();
+        if (job.isShort()) {
+            workers.submitShortJob(job::evaluateCalls, onFinished);
+        } else {
+            workers.submitJob(job::evaluateCalls, onFinished);
+        }
     }
 
     /** Moves the next run of waiting calls to {@code inputs}, and returns the placement that their entries get. */

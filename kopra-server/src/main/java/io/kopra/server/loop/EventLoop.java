@@ -144,6 +144,8 @@ public final class EventLoop {
         for (Queue<Runnable> queue : queues.subList(1, queues.size())) {
             eventCount += runQueue(queue, deadlineNanos);
         }
+        workers.dispatchJobs(getNanos());
+        runJobCallbacks();
         return eventCount;
     }
 

@@ -61,6 +61,14 @@ final class WorkerPool implements Workers {
         queuedJobs.add(new Job<>(job, onResult, round));
     }
 
+    @Override
+    public <T> void submitShortJob(Supplier<T> job, Consumer<T> onResult) {
+        Job<T> shortJob = new Job<>(job, onResult, round);
+        shortJob.computeResult();
+        roundJobCount++;
+        finishedJobs.add(shortJob);
+    }
+
     /** Starts a new set of jobs for {@link #hasJobsInRound}, so that a slow job delays only one iteration. */
     void startRound() {
         round++;
@@ -80,11 +88,11 @@ final class WorkerPool implements Workers {
     @Nullable
     Runnable pollCallback() {
         Job<?> job = finishedJobs.poll();
-        if (job != null) {
+        if (job != null && job.durationNanos > 0) {
             meanJobNanos += (Math.min(job.durationNanos, BLOCKED_NANOS) - meanJobNanos) / 64;
-            if (job.round == round) {
-                roundJobCount--;
-            }
+        }
+        if (job != null && job.round == round) {
+            roundJobCount--;
         }
         return job;
     }
@@ -156,6 +164,8 @@ final class WorkerPool implements Workers {
         private final Supplier<T> supplier;
         private final Consumer<T> onResult;
         private final int round;
+
+        /** Zero for a job that ran on the event loop. */
         private long durationNanos;
 
         @SuppressWarnings("NullAway.Init") // Set before the job is published to the loop.

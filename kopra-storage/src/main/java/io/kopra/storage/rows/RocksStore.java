@@ -298,6 +298,16 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
             }
         }
 
+        @Override
+        public boolean isRowCached(ByteString key) {
+            beginRead();
+            try {
+                return rowCache.findRow(key.toByteArray(), version) != null;
+            } finally {
+                gate.exitGate();
+            }
+        }
+
         private @Nullable ByteString getRow(byte[] key) throws RocksDBException {
             RowCache.CachedRow row = rowCache.findRow(key, version);
             if (row == null) {

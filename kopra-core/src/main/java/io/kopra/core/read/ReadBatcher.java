@@ -1,10 +1,9 @@
 package io.kopra.core.read;
 
-import io.kopra.core.environment.Workers;
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Response;
 import io.kopra.core.NodeContext;
+import io.kopra.core.environment.Workers;
 import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
@@ -13,6 +12,7 @@ import io.kopra.core.routing.PendingCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.kopra.core.read;
 
-import io.kopra.core.replica.RowView;
 import io.kopra.api.KopraException;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Consistency;
@@ -16,6 +15,7 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;

@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.proto.GroupState;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
@@ -14,6 +13,7 @@ import io.kopra.api.proto.Step;
 import io.kopra.core.NodeSettings;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
 import java.util.Map;
 import java.util.stream.Stream;

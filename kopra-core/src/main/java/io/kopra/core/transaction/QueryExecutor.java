@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
@@ -16,6 +15,7 @@ import io.kopra.core.proto.StoredDeadLetter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** Executes the validated queries of a read request. It may run on any thread. */
 public final class QueryExecutor {

@@ -47,8 +47,7 @@ final class TransactionRecords {
         if (creationMillis < state.getTransactionFloorMillis()) {
             return createTooOldResponse(creationMillis, context);
         }
-        Response firstResponse =
-                isNewest(id, state) ? null : readResponse(id, context);
+        Response firstResponse = isNewest(id, state) ? null : readResponse(id, context);
         // The next rise would delete the row of such an id at once. A first copy can still be given a new id.
         boolean expiresEarly =
                 creationMillis < Math.min(state.getNextTransactionFloorMillis(), context.wallMillis() - windowMillis);

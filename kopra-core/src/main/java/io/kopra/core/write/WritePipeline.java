@@ -1,7 +1,5 @@
 package io.kopra.core.write;
 
-import io.kopra.core.environment.Workers;
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.CommitRequest;
@@ -10,6 +8,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.Workers;
 import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.Replicator;
@@ -29,6 +28,7 @@ import io.kopra.core.transaction.EvaluationContext;
 import io.kopra.core.transaction.Evaluator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

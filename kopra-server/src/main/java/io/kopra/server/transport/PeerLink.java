@@ -1,18 +1,18 @@
 package io.kopra.server.transport;
 
-import io.grpc.MethodDescriptor;
-import java.io.InputStream;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.PeerTransportGrpc;
 import io.kopra.core.proto.StreamOpened;
 import io.netty.channel.EventLoop;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -81,7 +81,9 @@ final class PeerLink {
         }
         queuedBytes.addAndGet(frame.getSerializedSize());
         // A live frame is small, and its objects are still in this processor's cache. Others are encoded when sent.
-        InputStream bytes = lane == Lane.LIVE ? new EncodedFrame(frame) : PeerTransportGrpc.getStreamFramesMethod().streamRequest(frame);
+        InputStream bytes = lane == Lane.LIVE
+                ? new EncodedFrame(frame)
+                : PeerTransportGrpc.getStreamFramesMethod().streamRequest(frame);
         queuedFrames.add(new QueuedFrame(bytes, frame.getSerializedSize()));
     }
 
@@ -182,8 +184,7 @@ final class PeerLink {
 
         Connection(ManagedChannel channel) {
             this.channel = channel;
-            this.call = channel.newCall(METHOD,
-                    CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
+            this.call = channel.newCall(METHOD, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
         }
 
         @Override

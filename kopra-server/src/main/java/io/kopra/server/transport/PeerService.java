@@ -1,8 +1,8 @@
 package io.kopra.server.transport;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.base.Enums;
 import com.google.common.base.Throwables;
+import com.google.common.io.ByteStreams;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
@@ -133,7 +133,8 @@ public final class PeerService {
                 ByteStreams.readFully(message, bytes);
                 return () -> decodeFrame(() -> Frame.parseFrom(bytes));
             }
-            Frame frame = decodeFrame(() -> PeerTransportGrpc.getStreamFramesMethod().parseRequest(message));
+            Frame frame =
+                    decodeFrame(() -> PeerTransportGrpc.getStreamFramesMethod().parseRequest(message));
             return () -> frame;
         }
 
@@ -153,7 +154,8 @@ public final class PeerService {
         }
 
         private void refuseMalformedFrame(Exception cause) {
-            closeStream(Status.INVALID_ARGUMENT.withDescription("Malformed frame: " + Throwables.getRootCause(cause).getMessage()));
+            closeStream(Status.INVALID_ARGUMENT.withDescription(
+                    "Malformed frame: " + Throwables.getRootCause(cause).getMessage()));
         }
 
         @Override
@@ -167,7 +169,7 @@ public final class PeerService {
             loop.submitEvent(priority, () -> {
                 Frame frame = frameSource.get();
                 if (frame != null) {
-                frameHandler.accept(frame);
+                    frameHandler.accept(frame);
                 }
                 long previousBytes = queuedBytes.getAndAdd(-weightBytes);
                 if (previousBytes >= MAX_QUEUED_BYTES_PER_STREAM

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The asynchronous client. It is thread-safe, and has one event loop thread, which completes the futures: callbacks
  * must not block. It connects on first use, prefers its own site, and fails over to the others.
  *
- * <p>Each call retries until its timeout. A write's future never fails: it yields a {@link CommitOutcome}, up to 1.6 s
+ * <p>Each call retries until its timeout, unless a node stays overloaded. A write's future never fails: it yields a {@link CommitOutcome}, up to 1.6 s
  * after the timeout if a copy was in flight then. A read's future fails with {@link KopraException}.
  */
 public final class AsyncKopraClient implements AutoCloseable {

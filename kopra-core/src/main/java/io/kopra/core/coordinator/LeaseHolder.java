@@ -1,5 +1,8 @@
 package io.kopra.core.coordinator;
 
+import java.util.Queue;
+import java.util.PriorityQueue;
+import java.util.Comparator;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
@@ -17,7 +20,7 @@ import java.util.Map;
 /** Requests a lease from each peer, and turns the peer's change list into marks before it uses the grant. */
 public final class LeaseHolder {
     /** A long list is processed this many changes in each iteration, so that live traffic runs in between. */
-    private static final int MAX_CHANGES_PER_STEP = 128;
+    private static final int MAX_CHANGES_PER_STEP = 384;
 
     private static final class Grantor {
         long cursor;
@@ -30,10 +33,13 @@ public final class LeaseHolder {
         int unprocessedCount;
     }
 
-    private final NodeContext context;
+    private record UnfinishedList(Peer peer, int roundTripMicros, LeaseReply reply, int nextIndex) {}
+
+private final NodeContext context;
     private final PeerRecords peerRecords;
     private final BacklogReader backlog;
     private final Map<Integer, Grantor> grantors = new HashMap<>();
+private final Queue<UnfinishedList> unfinishedLists = new PriorityQueue<>(Comparator.comparingInt(UnfinishedList::roundTripMicros));
 
     public LeaseHolder(NodeContext context, PeerRecords peerRecords, BacklogReader backlog) {
         this.context = context;
@@ -106,25 +112,37 @@ public final class LeaseHolder {
         grantor.lastReplyId = Math.max(grantor.lastReplyId, reply.getReplyId());
         backlog.noteBacklog(peer, reply.getBacklogSequence());
         grantor.unprocessedCount = 1;
-        processChanges(peer, grantor, reply, reply.getChanges().getChangesList());
+        boolean isStepScheduled = !unfinishedLists.isEmpty();
+processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));
+if (!isStepScheduled && !unfinishedLists.isEmpty()) { context.runtime().timers().scheduleAfter(0, this::resumeLists); }
     }
 
-    private void processChanges(Peer peer, Grantor grantor, LeaseReply reply, List<ListedChange> changes) {
-        int stepCount = Math.min(changes.size(), MAX_CHANGES_PER_STEP);
-        for (ListedChange change : changes.subList(0, stepCount)) {
+    /** Continues the list of the nearest grantor, so that a majority grants long before the others have been read. */
+    private void resumeLists() {
+        processStep(unfinishedLists.remove());
+        if (!unfinishedLists.isEmpty()) {
+            context.runtime().timers().scheduleAfter(0, this::resumeLists);
+        }
+    }
+
+    private void processStep(UnfinishedList list) {
+        Grantor grantor = getGrantor(list.peer());
+        LeaseReply reply = list.reply();
+        List<ListedChange> changes = reply.getChanges().getChangesList();
+        int endIndex = Math.min(changes.size(), list.nextIndex() + MAX_CHANGES_PER_STEP);
+        for (ListedChange change : changes.subList(list.nextIndex(), endIndex)) {
             if (context.topology().findVoters(context.topology().computeShard(change.getGroupId())) != null) {
                 grantor.unprocessedCount++;
                 context.replicas().withReplica(change.getGroupId(), replica -> {
                     context.replicas().logMarkIfBehind(replica, change.getMark());
-                    finishChange(peer, grantor, reply);
+                    finishChange(list.peer(), grantor, reply);
                 });
             }
         }
-        if (stepCount == changes.size()) {
-            finishChange(peer, grantor, reply);
+        if (endIndex == changes.size()) {
+            finishChange(list.peer(), grantor, reply);
         } else {
-            List<ListedChange> remainingChanges = changes.subList(stepCount, changes.size());
-            context.runtime().timers().scheduleAfter(0, () -> processChanges(peer, grantor, reply, remainingChanges));
+            unfinishedLists.add(new UnfinishedList(list.peer(), list.roundTripMicros(), reply, endIndex));
         }
     }
 

@@ -3,6 +3,7 @@ package io.kopra.cli.campaign;
 import io.kopra.cli.cluster.LocalCluster;
 import io.kopra.client.AdminClient;
 import io.kopra.verify.history.HistoryFile;
+import io.kopra.verify.history.record.Groups;
 import io.kopra.verify.history.record.Recorder;
 import io.kopra.verify.history.record.Tasks;
 import java.io.IOException;
@@ -63,8 +64,9 @@ public final class Campaign {
                     new TransientFaults(cluster, log, admin, seed),
                     new MemberFaults(cluster, log, members, sites.get(Math.floorMod(seed, sites.size()))));
             load.awaitTasks();
-            new RecoveryCheck(cluster::restartCrashedNodes, log, members, admin, seed).awaitRecovery(recoveryTimeout);
-            recorder.finishHistory(recoveryTimeout);
+            new RecoveryCheck(cluster::restartCrashedNodes, log, members, admin, seed)
+                    .awaitRecovery(recoveryTimeout, Groups.GROUP_COUNT);
+            recorder.finishHistory(recoveryTimeout, Groups.GROUP_COUNT);
             cluster.restartCrashedNodes();
         }
     }

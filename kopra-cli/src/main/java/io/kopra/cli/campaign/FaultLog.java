@@ -48,6 +48,10 @@ final class FaultLog {
         ended.countDown();
     }
 
+    boolean hasEnded() {
+        return ended.getCount() == 0;
+    }
+
     /** Returns false, at once, if the faults have ended. */
     boolean sleepUnlessEnded(Duration duration) throws InterruptedException {
         return !ended.await(duration.toNanos(), TimeUnit.NANOSECONDS);

@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until the cluster has repaired itself with no client's help, and then compares the replicas of every group. */
@@ -57,9 +59,9 @@ public final class RecoveryCheck {
     }
 
     /** Records a failure in the history if the cluster is not repaired within {@code timeout}. */
-    public void awaitRecovery(Duration timeout) throws IOException, InterruptedException {
+    public void awaitRecovery(Duration timeout, int groupCount) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        for (String problem = findProblem(); problem != null; problem = findProblem()) {
+        for (String problem = findProblem(groupCount); problem != null; problem = findProblem(groupCount)) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 log.recordFailure(
                         Guarantee.RECOVERY, "%d s after the last fault: %s".formatted(timeout.toSeconds(), problem));
@@ -70,7 +72,7 @@ public final class RecoveryCheck {
         log.reportProgress("fully replicated");
     }
 
-    private @Nullable String findProblem() throws IOException, InterruptedException {
+    private @Nullable String findProblem(int groupCount) throws IOException, InterruptedException {
         checkProcesses.runTask();
         View view = members.findView();
         if (view == null) {
@@ -84,13 +86,12 @@ public final class RecoveryCheck {
                                     .formatted(node.name(), node.problems(), node.outboxGroupCount()))
                             .toList();
         }
-        for (int group = 0; group < Groups.GROUP_COUNT; group++) {
-            String problem = findProblem(view.shardMap(), Groups.formatGroupId(seed, group));
-            if (problem != null) {
-                return problem;
-            }
-        }
-        return null;
+        return IntStream.range(0, groupCount)
+                .parallel()
+                .mapToObj(group -> Optional.ofNullable(findProblem(view.shardMap(), Groups.formatGroupId(seed, group))))
+                .flatMap(Optional::stream)
+                .findAny()
+                .orElse(null);
     }
 
     /** Every voter must have committed its whole log and know the full sites, which must hold the same, latest rows. */

@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.gson.JsonObject;
 import io.kopra.cli.campaign.Campaign;
+import io.kopra.cli.campaign.LeaderKills;
 import io.kopra.cli.cluster.ClusterOptions;
 import io.kopra.cli.cluster.OwnedCluster;
 import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.Json;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.verify.history.HistoryFile;
@@ -45,17 +48,31 @@ final class FaultsCommand implements KopraCommand {
     @Nullable
     Path directory;
 
+    @Option(
+            names = "--half-accepted",
+            paramLabel = "N",
+            description =
+                    "Instead of the usual faults and --duration, kill leaders until N positions have been left half-accepted. They must be resolved within 30 s of the last kill.")
+    @Nullable
+    Long halfAcceptedCount;
+
+    private LeaderKills.@Nullable Summary killSummary;
+
     @Override
     public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
         recording.checkValues();
         checkArgument(siteCount == 3 || siteCount == 5, "--sites must be 3 or 5, but is %s", siteCount);
         checkArgument(directory == null || !Files.exists(directory), "--directory %s already exists", directory);
+        checkArgument(
+                halfAcceptedCount == null || halfAcceptedCount > 0,
+                "--half-accepted must be positive, but is %s",
+                halfAcceptedCount);
         Path root = directory == null ? Files.createTempDirectory("kopra-faults-") : directory;
         boolean isKept = directory != null;
         try {
             HistoryReport report = runCampaign(root, terminal);
             isKept |= report.violationCount() > 0;
-            return HistoryCommand.describeReport(report);
+            return addKillSummary(HistoryCommand.describeReport(report));
         } catch (IOException | IllegalStateException e) {
             isKept = true;
             throw e;
@@ -66,6 +83,22 @@ final class FaultsCommand implements KopraCommand {
                 MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         }
+    }
+
+    private CommandResult addKillSummary(CommandResult result) {
+        if (killSummary == null) {
+            return result;
+        }
+        JsonObject json = result.json().deepCopy();
+        json.add("leader_kills", Json.convertToObject(killSummary));
+        String text =
+                "%,d kills left %,d positions half-accepted. New leaders adopted %,d entries. All were resolved %.1f s after the last kill.%n"
+                        .formatted(
+                                killSummary.killCount(),
+                                killSummary.halfAcceptedCount(),
+                                killSummary.adoptedCount(),
+                                killSummary.resolutionSeconds());
+        return new CommandResult(result.exitStatus(), json, text + result.text(), result.error());
     }
 
     private HistoryReport runCampaign(Path root, Terminal terminal) throws IOException, InterruptedException {
@@ -81,8 +114,13 @@ final class FaultsCommand implements KopraCommand {
         Path historyFile = root.resolve("history.jsonl");
         try (OwnedCluster owner = OwnedCluster.startCluster(root, options);
                 HistoryFile history = new HistoryFile(historyFile, recording.seed)) {
-            new Campaign(owner.getCluster(), history, terminal::printProgress)
-                    .runCampaign(recording.duration, recording.operationsPerSecond, recording.recoveryTimeout);
+            if (halfAcceptedCount == null) {
+                new Campaign(owner.getCluster(), history, terminal::printProgress)
+                        .runCampaign(recording.duration, recording.operationsPerSecond, recording.recoveryTimeout);
+            } else {
+                killSummary = new LeaderKills(owner.getCluster(), history, terminal::printProgress)
+                        .runKills(halfAcceptedCount, recording.operationsPerSecond, recording.recoveryTimeout);
+            }
         }
         return HistoryChecker.checkFiles(List.of(historyFile));
     }

@@ -9,6 +9,7 @@ import io.kopra.cli.framework.Terminal;
 import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
 import io.kopra.verify.history.HistoryFile;
+import io.kopra.verify.history.record.Groups;
 import io.kopra.verify.history.record.Recorder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,11 +62,11 @@ final class RecordCommand implements KopraCommand {
             if (checksReplicas) {
                 try (AdminClient admin = new AdminClient(config)) {
                     RecoveryCheck.createForExistingCluster(admin, history, terminal::printProgress)
-                            .awaitRecovery(recording.recoveryTimeout);
+                            .awaitRecovery(recording.recoveryTimeout, Groups.GROUP_COUNT);
                 }
             }
             terminal.printProgress("Reading every group");
-            recorder.finishHistory(recording.recoveryTimeout);
+            recorder.finishHistory(recording.recoveryTimeout, Groups.GROUP_COUNT);
         }
         return CommandResult.createSuccess(
                 Map.of("history_file", outputFile.toString()),

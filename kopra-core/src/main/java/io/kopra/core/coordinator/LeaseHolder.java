@@ -1,8 +1,5 @@
 package io.kopra.core.coordinator;
 
-import java.util.Queue;
-import java.util.PriorityQueue;
-import java.util.Comparator;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
@@ -13,9 +10,12 @@ import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.runtime.SiteSets;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /** Requests a lease from each peer, and turns the peer's change list into marks before it uses the grant. */
 public final class LeaseHolder {
@@ -35,11 +35,12 @@ public final class LeaseHolder {
 
     private record UnfinishedList(Peer peer, int roundTripMicros, LeaseReply reply, int nextIndex) {}
 
-private final NodeContext context;
+    private final NodeContext context;
     private final PeerRecords peerRecords;
     private final BacklogReader backlog;
     private final Map<Integer, Grantor> grantors = new HashMap<>();
-private final Queue<UnfinishedList> unfinishedLists = new PriorityQueue<>(Comparator.comparingInt(UnfinishedList::roundTripMicros));
+    private final Queue<UnfinishedList> unfinishedLists =
+            new PriorityQueue<>(Comparator.comparingInt(UnfinishedList::roundTripMicros));
 
     public LeaseHolder(NodeContext context, PeerRecords peerRecords, BacklogReader backlog) {
         this.context = context;
@@ -113,8 +114,10 @@ private final Queue<UnfinishedList> unfinishedLists = new PriorityQueue<>(Compar
         backlog.noteBacklog(peer, reply.getBacklogSequence());
         grantor.unprocessedCount = 1;
         boolean isStepScheduled = !unfinishedLists.isEmpty();
-processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));
-if (!isStepScheduled && !unfinishedLists.isEmpty()) { context.runtime().timers().scheduleAfter(0, this::resumeLists); }
+        processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));
+        if (!isStepScheduled && !unfinishedLists.isEmpty()) {
+            context.runtime().timers().scheduleAfter(0, this::resumeLists);
+        }
     }
 
     /** Continues the list of the nearest grantor, so that a majority grants long before the others have been read. */

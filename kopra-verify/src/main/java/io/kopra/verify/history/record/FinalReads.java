@@ -27,11 +27,13 @@ final class FinalReads {
     private final ReadCalls reads;
     private final WriteCalls writes;
     private final long deadlineNanos;
+    private final int groupCount;
 
-    FinalReads(Clients clients, ReadCalls reads, WriteCalls writes, Duration timeout) {
+    FinalReads(Clients clients, ReadCalls reads, WriteCalls writes, Duration timeout, int groupCount) {
         this.clients = clients;
         this.reads = reads;
         this.writes = writes;
+        this.groupCount = groupCount;
         deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
@@ -104,9 +106,9 @@ final class FinalReads {
         return System.nanoTime() - deadlineNanos > 0;
     }
 
-    private static void runForEachGroup(IntConsumer action) throws InterruptedException {
+    private void runForEachGroup(IntConsumer action) throws InterruptedException {
         try (Tasks tasks = new Tasks()) {
-            IntStream.range(0, Groups.GROUP_COUNT).forEach(group -> tasks.startTask(() -> action.accept(group)));
+            IntStream.range(0, groupCount).forEach(group -> tasks.startTask(() -> action.accept(group)));
             tasks.awaitTasks();
         }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /** Sends the workload to a cluster at a fixed rate, whatever the responses, and records every call. */
@@ -43,13 +44,19 @@ public final class Recorder implements AutoCloseable {
     /** Returns when the last operation has ended. */
     public void runWorkload(Duration duration, int operationsPerSecond, Consumer<String> progress)
             throws InterruptedException {
+        runWorkload(elapsedNanos -> elapsedNanos < duration.toNanos(), operationsPerSecond, progress);
+    }
+
+    /** Starts operations while {@code continuesAfter} accepts the elapsed nanoseconds, and waits for them. */
+    public void runWorkload(LongPredicate continuesAfter, int operationsPerSecond, Consumer<String> progress)
+            throws InterruptedException {
         HistoryFile history = clients.getHistory();
         SplittableRandom random = new SplittableRandom(history.getStart().hashCode());
         long startNanos = history.getNowNanos();
         long progressNanos = startNanos + PROGRESS_INTERVAL.toNanos();
         long intervalNanos = TimeUnit.SECONDS.toNanos(1) / operationsPerSecond;
         try (Tasks operations = new Tasks()) {
-            for (long dueNanos = startNanos; dueNanos - startNanos < duration.toNanos(); dueNanos += intervalNanos) {
+            for (long dueNanos = startNanos; continuesAfter.test(dueNanos - startNanos); dueNanos += intervalNanos) {
                 Thread.sleep(Duration.ofNanos(Math.max(0, dueNanos - history.getNowNanos())));
                 RandomGenerator operationRandom = random.split();
                 operations.startTask(() -> runOperation(operationRandom));
@@ -63,9 +70,14 @@ public final class Recorder implements AutoCloseable {
         }
     }
 
-    /** Writes to every group, reads every list at every site, and ends the history. */
-    public void finishHistory(Duration recoveryTimeout) throws InterruptedException {
-        new FinalReads(clients, reads, writes, recoveryTimeout).readEverything(watchers);
+    /** Appends one token through the client of {@code site}, and returns when the call has ended. */
+    public void appendToken(int group, String site, Duration timeout) {
+        writes.appendPlainToken(group, site, timeout);
+    }
+
+    /** Writes to the first {@code groupCount} groups, reads their lists at every site, and ends the history. */
+    public void finishHistory(Duration recoveryTimeout, int groupCount) throws InterruptedException {
+        new FinalReads(clients, reads, writes, recoveryTimeout, groupCount).readEverything(watchers);
         watchTasks.close();
         watchTasks.rethrowFailure();
         clients.getHistory().appendEvent(new End());

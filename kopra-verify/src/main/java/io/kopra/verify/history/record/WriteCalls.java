@@ -76,10 +76,22 @@ final class WriteCalls {
             commit.setTransactionId(TransactionId.fromName(text).bytes());
         }
         Attempt attempt = new Attempt(group, form, text, base.length() + 1);
-        Write write = executeCommit(attempt, site, commit, false, random);
+        Write write = executeCommit(attempt, site, commit, false, Clients.drawTimeout(random));
         reportCommit(write, onCommitted);
-        repeatCall(write, random, otherSite -> executeCommit(attempt, otherSite, commit, true, random));
+        repeatCall(
+                write,
+                random,
+                otherSite -> executeCommit(attempt, otherSite, commit, true, Clients.drawTimeout(random)));
         return write;
+    }
+
+    /** Appends a new token with no padding and no messages, in one call. */
+    void appendPlainToken(int group, String site, Duration timeout) {
+        String text = createToken(List.of()).formatToken();
+        CommitRequest.Builder commit = CommitRequest.newBuilder()
+                .setConditionalWrite(
+                        GroupRows.createAppend(text, ByteString.EMPTY).build());
+        var _ = executeCommit(new Attempt(group, WriteForm.APPEND, text, 0), site, commit, false, timeout);
     }
 
     /** Moves the group's home, and with it the leader and the rows. */
@@ -119,10 +131,10 @@ final class WriteCalls {
 
     /** Leaves the transaction id in {@code commit}. */
     private Write executeCommit(
-            Attempt attempt, String site, CommitRequest.Builder commit, boolean isResend, RandomGenerator random) {
+            Attempt attempt, String site, CommitRequest.Builder commit, boolean isResend, Duration timeout) {
         long startNanos = clients.getHistory().getNowNanos();
-        CommitOutcome outcome = clients.getClient(site)
-                .executeCommit(clients.getGroupId(attempt.group()), commit.build(), Clients.drawTimeout(random));
+        CommitOutcome outcome =
+                clients.getClient(site).executeCommit(clients.getGroupId(attempt.group()), commit.build(), timeout);
         Call call = clients.endCall(attempt.group(), site, startNanos);
         commit.setTransactionId(outcome.transactionId().bytes());
         long index = attempt.expectedIndex();
@@ -187,6 +199,10 @@ final class WriteCalls {
                 .limit(receiverCount)
                 .distinct()
                 .toList();
+        return createToken(receivers);
+    }
+
+    private Token createToken(List<Integer> receivers) {
         return new Token(clients.getHistory().getStart().recorderId(), lastSequence.incrementAndGet(), receivers);
     }
 

@@ -81,6 +81,36 @@ class LeaseScenarioTest {
     }
 
     @Test
+    void grantIsNotUsedWhileAListedGroupIsBeingLoaded() {
+        // The header cache does not hold so long an id, and the other groups evict the replica from the heap.
+        String groupId = "g".repeat(200);
+        script.createGroups(List.of(groupId));
+        script.makeReader(groupId, B);
+        script.createGroups(ScriptedCluster.listGroupIds(20));
+        Runnable healMessages = script.dropMessages(sent -> sent.receiverSite() == B);
+        Runnable healLeases = script.addRule(transmission -> {
+            if (transmission.getSender().getSite() == B) {
+                transmission.dropNodeMessages(NodeMessage.KindCase.LEASE_REQUEST);
+            }
+        });
+        long position =
+                script.submit(A, script.createWrite(groupId)).awaitResponse().getPosition();
+
+        // Only the change lists tell B of the write, and the read is ahead of them in waiting for the group's load.
+        Runnable resumeWorkers = script.getHardware(B).hungWorkers.addHold();
+        long loadCount = script.getCounter(B, "loaded_replicas");
+        PendingResponse read = script.submit(B, script.createRead(groupId));
+        healLeases.run();
+        script.runFor(LEASE_NANOS / 2);
+        assertThat(script.getCounter(B, "loaded_replicas")).isEqualTo(loadCount + 1);
+        resumeWorkers.run();
+        script.runFor(ROUND_TRIP_NANOS);
+        healMessages.run();
+
+        assertThat(read.awaitResponse().getPosition()).isGreaterThanOrEqualTo(position);
+    }
+
+    @Test
     void restartedReaderSeesTheWriteThatItMissed() {
         script.makeReader(GROUP_ID, B);
         Runnable restart = script.getMachine(B).cutPower();

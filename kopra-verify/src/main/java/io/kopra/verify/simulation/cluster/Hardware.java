@@ -10,6 +10,7 @@ public final class Hardware {
     public final Suspension pause = new Suspension();
 
     public final Suspension hungSync = new Suspension();
+    public final Suspension hungWorkers = new Suspension();
 
     /** Holds back the store writes that follow a sync. */
     public final Suspension hungStore = new Suspension();

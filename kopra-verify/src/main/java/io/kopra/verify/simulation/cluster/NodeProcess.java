@@ -83,7 +83,7 @@ final class NodeProcess implements Workers {
 
     @Override
     public <T> void submitJob(Supplier<T> job, Consumer<T> onResult) {
-        scheduleTask(drawWorkerDelayNanos(), () -> {
+        scheduleTask(drawWorkerDelayNanos(), hardware.hungWorkers, () -> {
             T result = job.get();
             scheduleTask(
                     cluster.takeJobDelayNanos() + drawWorkerDelayNanos(),

@@ -63,6 +63,16 @@ public final class Transmission {
         }
     }
 
+    public void dropNodeMessages(NodeMessage.KindCase kind) {
+        List<NodeMessage> keptMessages = frame.getNodeMessagesList().stream()
+                .filter(message -> message.getKindCase() != kind)
+                .toList();
+        frame = frame.toBuilder()
+                .clearNodeMessages()
+                .addAllNodeMessages(keptMessages)
+                .build();
+    }
+
     public boolean containsGroupMessage(GroupMessage.KindCase kind) {
         return frame.getGroupMessagesList().stream().anyMatch(message -> message.getKindCase() == kind);
     }

@@ -32,16 +32,46 @@ Nine deliberately broken builds each failed a campaign:
 Seeds 102 to 104, 202 to 204 and 300 reported `RECOVERY`, all on the first builds that left witnesses out of entries. The check
 required every voter to reach the last position, which a witness no longer does. It was replaced: every voter must have a
 resolved log, no mark and the same full sites, and the full replicas the last position. The simulator's convergence check and
-one watch scenario were replaced for the same reason. Each replacement was reviewed by a model that had not written it. The
-seven seeds were not run again.
+one watch scenario were replaced for the same reason. Each replacement was reviewed by a model that had not written it.
 
-## Test changes with no second review
+A second auditor ran the seven seeds again at 8899ddb, for 4 minutes each: 506,560 operations, 376 faults, no violation. The
+first runs' shapes were not recorded, so it assumed five sites for 102 to 104 and 300, and three for 202 to 204; 203 and 300
+had two nodes per site.
 
-- Simulator: the unanswered-request check waits for the longest request timeout; the simulated operator acts on the newest map
-  that a running node has; votes are counted by member and epoch; "false data loss" allows a node that is being removed; the
-  majority query scenario waits for the witness's accept.
-- Processes: the placement test writes at the new home; the three-sites-killed test waits for 8 suspected peers, not 6; the
-  other-cluster test uses a free port; two server tests retry `OVERLOADED`.
+## Second review of the test changes
+
+By the second auditor, a model that wrote neither the product nor these changes.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| The unanswered-request check waits for the longest request timeout | Yes, for a watch, which waits in silence | **No:** every kind of request got the extra time. Now only a watch does |
+| "False data loss" allows a node that is being removed | Yes: a node can read its removal before any peer has adopted that map | **No:** a leaving node could discard shards in which it still voted. Now it must vote in none |
+| The simulated operator acts on the newest map that a running node has | Yes: it waited for a map that no disk held | Yes. The operator is needed only in one documented case, which `docs/guarantees.md` now lists as a limit |
+| Votes are counted by member and epoch | Yes, once members change: a site's old and new member were one voter | Stricter: it also fails a vote of a non-voter |
+| The majority query scenario waits for the witness's accept | Yes: a fixed delay no longer set up its schedule | Yes: the assertions are unchanged, and one checks the schedule |
+| The placement test writes at the new home | **No:** it hid that a home with no requests never took its group back | No. The product was fixed in 51d34bf, and the test no longer writes |
+| The three-sites-killed test waits for 8 suspected peers, not 6 | Yes: 6 is a transient count that a poll can miss | Yes: it is a precondition, and the assertions are unchanged |
+| The other-cluster test uses a free port | Yes, by its description: a busy port fails before the check under test | Yes: it still requires the error that names the other address |
+| Two server tests retry `OVERLOADED` | Yes: the API tells clients to | Yes: the final response is checked as before |
+
+The three process tests were changed before their first commit, so their old form is known only from its description.
+
+## The second audit
+
+| Finding | Result |
+|---|---|
+| The docs said to resolve an unknown outcome by resending the write, but the caller of `runTransaction` never has it | Added `resolveCommit`; the recorder uses it |
+| `kopra.proto` called `PERMISSION_DENIED` final. A node refuses by the connection's certificate before it looks up the id, so a client in another language could have taken a committed write for refused | Corrected; the Java client was right |
+| A recorder on an existing cluster could not check replication or replica equality | Added `--check-replicas` |
+| Nothing checked that store snapshots are closed; the simulator counted them and never read the count | Added `snapshot leak`. Its first failure was my own: a pin expires on its node's clock, which ran 5% slow. The product had no leak |
+| "A grant is used before its list is processed" was caught by about one seed in 1,000, and an earlier scripted test had passed with it | `grantIsNotUsedWhileAListedGroupIsBeingLoaded` fails that build with a stale read. The read must wait for the group's load ahead of the list, and the group must be in neither cache |
+| Three public API methods had no test; `--config` was declared three times | Tested; shared |
+
+Read against what they rely on, with no mismatch: the WAL's and the data directory's syncs of files and directories; RocksDB's
+atomic flush with its WAL off, and the persisted read tier; gRPC with retries off, which the forwarding of writes needs; and the
+two clocks. One use is outside RocksDB's documented contract: `Cursor` changes an open iterator's bounds in place. It works
+because RocksDB reads them through pointers, and `RocksStoreTest` compares it with a sorted map, so an upgrade that breaks it
+fails the build.
 
 ## One more liveness bug
 

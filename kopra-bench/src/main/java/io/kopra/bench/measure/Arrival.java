@@ -11,4 +11,13 @@ public record Arrival(
         int clientSite,
         int homeSite,
         BudgetClass budgetClass,
-        long budgetMicros) {}
+        long budgetMicros) {
+    boolean isUncontendedAtHome() {
+        return clientSite == homeSite && (budgetClass == BudgetClass.HOME_READ || budgetClass == BudgetClass.WRITE);
+    }
+
+    /** Returns the part of the budget that is round trips between sites. */
+    long computeNetworkMicros() {
+        return budgetMicros - budgetClass.computeBudgetMicros(0, 0);
+    }
+}

@@ -48,6 +48,7 @@ public final class Recorder {
             Map<String, LatencySummary> classes,
             Map<String, LatencySummary> sites,
             Map<String, LatencySummary> operations,
+            Map<String, LatencySummary> homeOverheads,
             Map<String, Long> errors) {}
 
     public Recorder(List<String> siteNames, Duration timeout, boolean includesHistograms) {
@@ -106,6 +107,10 @@ public final class Recorder {
                     stripe.operations[arrival.operation().ordinal()].recordTransaction(
                             outcome, latencyMicros, isWithinBudget);
                     stripe.sites[arrival.clientSite()].recordTransaction(outcome, latencyMicros, isWithinBudget);
+                    if (arrival.isUncontendedAtHome()) {
+                        stripe.homeOverheads[arrival.budgetClass().ordinal()].recordTransaction(
+                                outcome, Math.max(0, latencyMicros - arrival.computeNetworkMicros()), isWithinBudget);
+                    }
                     if (outcome == Outcome.FAILED) {
                         stripe.errors.merge(errorCode, 1L, Long::sum);
                     }
@@ -138,6 +143,7 @@ public final class Recorder {
             synchronized (stripe) {
                 drainCounters(stripe.classes, sum.classes);
                 drainCounters(stripe.operations, sum.operations);
+                drainCounters(stripe.homeOverheads, sum.homeOverheads);
                 drainCounters(stripe.sites, sum.sites);
                 stripe.errors.forEach((code, count) -> sum.errors.merge(code, count, Long::sum));
             }
@@ -148,6 +154,7 @@ public final class Recorder {
                 summarizeUsedCounters(BudgetClass.values(), sum.classes),
                 sites,
                 summarizeUsedCounters(Operation.values(), sum.operations),
+                summarizeUsedCounters(BudgetClass.values(), sum.homeOverheads),
                 sum.errors);
     }
 
@@ -193,6 +200,7 @@ public final class Recorder {
         final LatencyCounter[] sites;
         final LatencyCounter[] classes = createCounters(BudgetClass.values().length);
         final LatencyCounter[] operations = createCounters(Operation.values().length);
+        final LatencyCounter[] homeOverheads = createCounters(BudgetClass.values().length);
         final Map<String, Long> errors = new TreeMap<>();
         long intervalTransactionCount;
         long intervalCommitCount;

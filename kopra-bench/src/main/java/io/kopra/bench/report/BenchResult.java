@@ -37,6 +37,7 @@ public record BenchResult(
         Map<String, LatencySummary> classes,
         Map<String, LatencySummary> sites,
         Map<String, LatencySummary> operations,
+        Map<String, LatencySummary> homeOverheads,
         Map<String, Long> errors,
         CpuUsage cpu,
         Verification verification,

@@ -120,7 +120,7 @@ public final class BenchRunner {
                 totals.classes(),
                 totals.sites(),
                 totals.operations(),
- totals.homeOverheads(),
+                totals.homeOverheads(),
                 totals.errors(),
                 phase.computeCpuUsage(),
                 findings.createVerification(),

@@ -38,7 +38,7 @@ public final class ResultMerger {
                 mergeTables(parts, BenchResult::classes),
                 mergeTables(parts, BenchResult::sites),
                 mergeTables(parts, BenchResult::operations),
- mergeTables(parts, BenchResult::homeOverheads),
+                mergeTables(parts, BenchResult::homeOverheads),
                 errors,
                 new CpuUsage(
                         cpu.serverCoreSeconds(),

@@ -47,7 +47,7 @@ public final class ResultText {
             report.appendTable("Class", result.classes());
             report.appendTable("Operation", result.operations());
             report.appendTable("Client site", result.sites());
- report.appendTable("Home overhead", result.homeOverheads());
+            report.appendTable("Home overhead", result.homeOverheads());
             report.appendText("%n");
             report.appendWorkloadFigures(result);
         }

@@ -184,18 +184,13 @@ class FiveSiteTest {
     }
 
     @Test
-    void movesAGroupToAnotherHome() {
+    void movesAGroupToAnotherHome() throws InterruptedException {
         putValue("placed", "value", "a");
 
         client.runJson("group", "set-placement", "placed", "--home", "e", "--full-sites", "c,d,e")
                 .requireSuccess();
 
-        // The new home takes the lead when a request arrives there after it has copied the rows.
-        JsonObject group;
-        do {
-            client.runJson("put", "placed", "other", "value", "--site", "e").requireSuccess();
-            group = client.runJson("group", "describe", "placed").requireSuccess();
-        } while (!group.get("leader_site").toString().equals("\"e\""));
+        JsonObject group = client.waitUntil(description -> description.get("leader_site").toString().equals("\"e\""), "group", "describe", "placed");
         assertThat(group.get("home_site").getAsString()).isEqualTo("e");
         assertThat(group.getAsJsonArray("replicas")).hasSize(5);
         assertThat(getValue("placed", "e")).isEqualTo("value");

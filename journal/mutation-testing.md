@@ -25,9 +25,13 @@ ballot rule whose effect lasts milliseconds, and no client read in that window.
 - **A scripted test** for `query_highest_position`, which needs three ballots and a stale long tail, and which random
   seeds still miss: `majorityQueryRanksALongTailOfAnOldBallotBelowANewerBallot`. The variant fails it with a stale read.
 
-`grant_before_list` stays weakly covered: caught once in round 1, and missed in round 2. My scripted test for it passed
+`grant_before_list` was weakly covered: caught once in round 1, and missed in round 2. My scripted test for it passed
 with the variant too, so I deleted it. After a restart the first reply carries the list and no grant, so the window
 needs a group load that outlasts a whole lease.
+
+`readThatWaitsForItsGroupDoesNotUseAGrantWhoseListIsUnprocessed` now catches it with a stale read, and needs no restart. A read
+that arrives after the list waits behind the mark for the same load, which is why the variant hid. In this test the read
+starts the load, of a group whose id is too long for the header cache, and the list and grant arrive meanwhile.
 
 ## Results
 

@@ -77,6 +77,13 @@ activation after the former member had deleted its data. Otherwise one member de
 and jumps 2^20 versions to outrank maps that only the lost nodes saw. A group with no rows left gets the best old rows or
 none, since otherwise its shard could never finish.
 
+A recovery reuses positions, and since witnesses are left out of most entries, a group whose full replicas are lost goes back
+to its last placement change. A message's sequence was its sender's position, so a surviving receiver then took each **new**
+message for a duplicate, and acknowledged it unapplied. `receiverAppliesNewMessagesOfASenderWhosePositionsAreReused` showed it.
+The shard record now counts recoveries, and the count forms the top 16 bits of a sequence. Moving every group's position far
+ahead would also protect clients that hold old positions, but needs a jump that all voters agree on, for groups that no survivor
+may know.
+
 ## Measured
 
 The cluster and load of [disk loss](disk-loss.md), one run, before the limit on the rate of maps. Adding a second node to a

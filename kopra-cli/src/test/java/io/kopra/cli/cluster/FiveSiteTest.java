@@ -190,7 +190,11 @@ class FiveSiteTest {
         client.runJson("group", "set-placement", "placed", "--home", "e", "--full-sites", "c,d,e")
                 .requireSuccess();
 
-        JsonObject group = client.waitUntil(description -> description.get("leader_site").toString().equals("\"e\""), "group", "describe", "placed");
+        JsonObject group = client.waitUntil(
+                description -> description.get("leader_site").toString().equals("\"e\""),
+                "group",
+                "describe",
+                "placed");
         assertThat(group.get("home_site").getAsString()).isEqualTo("e");
         assertThat(group.getAsJsonArray("replicas")).hasSize(5);
         assertThat(getValue("placed", "e")).isEqualTo("value");

@@ -90,6 +90,7 @@ final class MapEditor {
                 shards.get(index).toBuilder()
                         .setEpoch(version)
                         .setIsRecovering(true)
+                        .setRecoveryCount(shards.get(index).getRecoveryCount() + 1)
                         .build());
     }
 

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The effects and state of the entry that one call would append. Its reads do not see its own mutations. */
 final class EntryBuilder {
+    private static final int POSITION_BITS = 48;
+
     private final EvaluationContext context;
     private final Effects.Builder effects = Effects.newBuilder();
     private final GroupState.Builder state;
@@ -30,9 +32,13 @@ final class EntryBuilder {
         return context.position() + 1;
     }
 
+    /**
+     * The recovery of a lost majority reuses positions. Its count keeps the new sequences above the high-water marks that
+     * receivers have from the lost log.
+     */
     MessageSequence createSequence(int index) {
         return MessageSequence.newBuilder()
-                .setPosition(getPosition())
+                .setPosition((long) state.getRecoveryCount() << POSITION_BITS | getPosition())
                 .setIndex(index)
                 .build();
     }

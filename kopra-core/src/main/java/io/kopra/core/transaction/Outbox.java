@@ -45,9 +45,9 @@ final class Outbox {
             entry.addMutation(
                     RowSpace.OUTBOX_REFERENCE_COUNTS.createPut(messageKey, Counters.encodeCounter(receiverCount)));
         }
-        GroupState.Builder state = entry.getState().setLastOutboxPosition(entry.getPosition());
+        GroupState.Builder state = entry.getState().setLastOutboxPosition(sequence.getPosition());
         if (state.getOutboxMessageCount() == 0) {
-            state.setFirstOutboxPosition(entry.getPosition());
+            state.setFirstOutboxPosition(sequence.getPosition());
         }
         state.setOutboxMessageCount(state.getOutboxMessageCount() + receiverCount);
     }

@@ -238,11 +238,16 @@ public final class WritePipeline {
         context.replicas().markChanged(replica);
     }
 
-    private static GroupState createState(Replica replica, Placement placement) {
+    private GroupState createState(Replica replica, Placement placement) {
         GroupState state = replica.getStateAt(replica.getLastPosition());
-        return state.getPlacement().equals(placement)
+        int recoveryCount =
+                context.topology().getShardMap().getShards(replica.getShard()).getRecoveryCount();
+        return state.getPlacement().equals(placement) && state.getRecoveryCount() == recoveryCount
                 ? state
-                : state.toBuilder().setPlacement(placement).build();
+                : state.toBuilder()
+                        .setPlacement(placement)
+                        .setRecoveryCount(recoveryCount)
+                        .build();
     }
 
     /** Returns an overlay that reaches the end of the log. It is rebuilt when most of it has reached the store. */

@@ -24,6 +24,8 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.MachineData;
 import io.kopra.verify.simulation.cluster.SeededRandom;
+import io.kopra.verify.simulation.workload.Action;
+import io.kopra.verify.simulation.workload.ActionRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -215,6 +217,45 @@ class DiskLossScenarioTest {
         script.getMachine(D).getData().wipeDisks().run();
         script.awaitSettledMembers();
         assertThat(script.readCount(survivingGroupId, D)).isEqualTo(3);
+    }
+
+    @Test
+    void receiverAppliesNewMessagesOfASenderWhosePositionsAreReused() {
+        String receiverId = "led-by-d";
+        script.commitWrites(D, List.of(receiverId), 1);
+        Runnable heal = script.dropMessages(
+                sent -> sent.receiverSite() >= D && sent.message().getGroupId().equals(GROUP_ID));
+        for (int count = 0; count < 3; count++) {
+            sendMessage(receiverId);
+        }
+        assertThat(script.readCount(receiverId, D)).isEqualTo(4);
+        List.of(A, B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        heal.run();
+        // The safety checks would report the commits that the operator has agreed to lose.
+        script.cluster.removeObserver(script.testbed.checker());
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.changeMembership(
+                        D,
+                        MembershipChange.newBuilder()
+                                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3)))))
+                .isNull();
+        script.awaitSettledMembers();
+
+        assertThat(sendMessage(receiverId)).isEqualTo(2);
+        assertThat(script.readCount(receiverId, D)).isEqualTo(5);
+        assertThat(script.describeReplica(GROUP_ID, A).getOutboxMessageCount()).isZero();
+    }
+
+    /** Returns the sender's position, after the message has had time to arrive. */
+    private long sendMessage(String receiverId) {
+        ActionRegistry registry = script.testbed.registry();
+        Action sender = registry.createAction(new Action.Send(List.of(receiverId), registry.createAction(), true));
+        long position = script.awaitSuccesses(List.of(script.submit(A, script.createWrite(GROUP_ID, sender))))
+                .getFirst()
+                .getPosition();
+        script.runFor(2 * LEASE_NANOS);
+        return position;
     }
 
     private void restartAndAwaitRunning(Machine machine) {

@@ -15,6 +15,10 @@ public final class ObserverList implements ClusterObserver {
         observers.add(observer);
     }
 
+    void removeObserver(ClusterObserver observer) {
+        observers.remove(observer);
+    }
+
     @Override
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         observers.forEach(observer -> observer.onFrameSent(sender, receiver, frame));

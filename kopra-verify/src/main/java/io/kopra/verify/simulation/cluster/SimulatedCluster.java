@@ -54,6 +54,10 @@ public final class SimulatedCluster {
         observers.addObserver(observer);
     }
 
+    public void removeObserver(ClusterObserver observer) {
+        observers.removeObserver(observer);
+    }
+
     /** Starts the nodes and, as {@code kopra init} does, offers the shard map to empty ones until all are running. */
     public void startNodes() {
         getMachines().forEach(Machine::startProcess);

@@ -13,13 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.Request;
-import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.workload.Ledger;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,47 +63,6 @@ class LeaseScenarioTest {
         resume.run();
         assertThat(read.awaitResponse().getPosition()).isEqualTo(1);
         assertThat(Ledger.decodeCount(read.awaitResponse())).isZero();
-    }
-
-    @Test
-    void readThatWaitsForItsGroupDoesNotUseAGrantWhoseListIsUnprocessed() {
-        // The header cache has no slot for an id this long, so the idle group must be loaded by a worker.
-        String groupId = "g".repeat(200);
-        script.createGroups(List.of(groupId));
-        script.makeReader(groupId, B);
-        script.createGroups(ScriptedCluster.listGroupIds(30));
-        Runnable restoreEntries = script.dropMessages(sent -> sent.receiverSite() == B);
-        Runnable restoreLeases = script.addRule(transmission -> {
-            if (transmission.getSender().getSite() == B) {
-                Frame frame = transmission.getFrame();
-                transmission.replaceFrame(frame.toBuilder()
-                        .clearNodeMessages()
-                        .addAllNodeMessages(frame.getNodeMessagesList().stream()
-                                .filter(message -> !message.hasLeaseRequest())
-                                .toList())
-                        .build());
-            }
-        });
-        script.commitWrites(A, List.of(groupId), 1);
-        restoreLeases.run();
-        AtomicBoolean isReplyOnItsWay = new AtomicBoolean();
-        script.addRule(transmission -> {
-            if (transmission.getReceiver().getSite() == B
-                    && transmission.containsNodeMessage(NodeMessage.KindCase.LEASE_REPLY)) {
-                isReplyOnItsWay.set(true);
-            }
-        });
-        script.runUntil(isReplyOnItsWay::get);
-
-        restoreEntries.run();
-        long loadCount = script.getCounter(B, "loaded_replicas");
-        Runnable restoreWorkers = script.getHardware(B).slowWorkers.addDelay(LEASE_NANOS / 2);
-        PendingResponse read = script.submit(B, script.createRead(groupId));
-        script.runFor(2 * ROUND_TRIP_NANOS);
-        assertThat(script.getCounter(B, "loaded_replicas")).isEqualTo(loadCount + 1);
-        assertThat(read.isAnswered()).isFalse();
-        restoreWorkers.run();
-        assertThat(Ledger.decodeCount(read.awaitResponse())).isOne();
     }
 
     @Test

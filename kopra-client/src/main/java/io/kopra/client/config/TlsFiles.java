@@ -2,12 +2,12 @@ package io.kopra.client.config;
 
 import io.grpc.netty.GrpcSslContexts;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The PEM files of mutual TLS: the cluster's CA certificate, and this process's certificate and PKCS #8 key. */
@@ -37,11 +37,12 @@ public record TlsFiles(Path ca, Path certificate, Path key) {
     /** Reads the files. The context verifies a node's certificate against the host of the node's address. */
     public SslContext createClientContext() {
         try {
+            // Given the files, Netty would initialize Bouncy Castle if it is on the class path, which takes 0.5 s.
             return GrpcSslContexts.forClient()
-                    .trustManager(ca.toFile())
-                    .keyManager(certificate.toFile(), key.toFile())
+                    .trustManager(PemFiles.readCertificates(ca))
+                    .keyManager(PemFiles.readPrivateKey(key), PemFiles.readCertificates(certificate))
                     .build();
-        } catch (SSLException | IllegalArgumentException exception) {
+        } catch (IOException | IllegalArgumentException exception) {
             throw new ConfigException("Cannot load the TLS files: " + exception.getMessage(), exception);
         }
     }

@@ -1,6 +1,7 @@
 package io.kopra.server.security;
 
 import com.google.common.net.InetAddresses;
+import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.server.security.Identity.Role;
 import java.io.IOException;

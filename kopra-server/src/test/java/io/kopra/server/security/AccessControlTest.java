@@ -18,6 +18,7 @@ import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
+import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.PeerTransportGrpc;

@@ -3,6 +3,7 @@ package io.kopra.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.kopra.server.security;
+package io.kopra.client.config;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -17,13 +17,13 @@ import java.security.cert.X509Certificate;
 import java.util.Base64;
 
 /** Reads and writes certificates and PKCS #8 keys. Every exception names the file. */
-final class PemFiles {
+public final class PemFiles {
     private static final int LINE_LENGTH = 64;
 
     private PemFiles() {}
 
     /** Returns at least one certificate. */
-    static X509Certificate[] readCertificates(Path file) throws IOException {
+    public static X509Certificate[] readCertificates(Path file) throws IOException {
         try (InputStream input = openFile(file, "Certificate")) {
             X509Certificate[] certificates = CertificateUtils.getX509Certificates(input);
             if (certificates.length == 0) {
@@ -35,7 +35,7 @@ final class PemFiles {
         }
     }
 
-    static PrivateKey readPrivateKey(Path file) throws IOException {
+    public static PrivateKey readPrivateKey(Path file) throws IOException {
         try (InputStream input = openFile(file, "Key")) {
             return CertificateUtils.getPrivateKey(input);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
@@ -43,11 +43,11 @@ final class PemFiles {
         }
     }
 
-    static void writeCertificate(Path file, byte[] encodedCertificate) throws IOException {
+    public static void writeCertificate(Path file, byte[] encodedCertificate) throws IOException {
         writeAtomically(file, "CERTIFICATE", encodedCertificate, "rw-r--r--");
     }
 
-    static void writePrivateKey(Path file, PrivateKey key) throws IOException {
+    public static void writePrivateKey(Path file, PrivateKey key) throws IOException {
         writeAtomically(file, "PRIVATE KEY", key.getEncoded(), "rw-------");
     }
 

@@ -56,6 +56,12 @@ public final class LeaderChoice {
         if (promised.getRound() > 0 && SiteSets.contains(candidates, promised.getSite())) {
             return promised.getSite();
         }
+        // While the full sites change, the preferred ones may have no rows yet. A write that this site passed on could
+        // not return, and would elect a demoted site while other writes elect this one (journal/contention.md).
+        if (placement.getReplicaChangePosition() > Math.max(1, replica.getStablePosition())
+                && SiteSets.contains(candidates & Placements.getRowSites(placement), ownSite)) {
+            return ownSite;
+        }
         return voters.findNearestSite(isAssigned ? placement.getHomeSite() : ownSite, candidates);
     }
 

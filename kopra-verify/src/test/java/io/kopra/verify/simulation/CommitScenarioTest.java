@@ -19,6 +19,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.SetPlacement;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.workload.Action;
 import io.kopra.verify.simulation.workload.ActionRegistry;
@@ -78,6 +79,33 @@ class CommitScenarioTest {
         assertThat(script.awaitSuccesses(reads))
                 .allMatch(read -> Ledger.decodeCount(read) == read.getPosition() - 1)
                 .anyMatch(read -> read.getPosition() > 1_000);
+        script.auditCluster();
+    }
+
+    @Test
+    void movesBusyGroupToSitesWithoutRowsInFewElections() {
+        SetPlacement.Builder placement =
+                SetPlacement.newBuilder().setHomeSite("d").addAllFullSites(List.of("c", "d", "e"));
+        CommitRequest.Builder commit =
+                script.testbed.client().createCommit(script.testbed.registry().allocateId());
+        List<PendingResponse> writes = new ArrayList<>();
+        script.sentMessages.clear();
+        writes.add(script.execute(
+                A,
+                script.createRequest(GROUP_ID)
+                        .setCommit(commit.setSetPlacement(placement))
+                        .build()));
+        for (int index = 0; index < 800; index++) {
+            writes.add(script.execute(index % 5, script.createWrite(GROUP_ID)));
+            script.runFor(LEASE_NANOS / 400);
+        }
+        script.awaitSuccesses(writes);
+        assertThat(script.sentMessages.stream()
+                        .filter(sent -> sent.message().hasPrepare())
+                        .map(ScriptedCluster.SentMessage::senderSite))
+                .as("Prepares of at most five elections")
+                .hasSizeLessThanOrEqualTo(5 * 4)
+                .endsWith(D);
         script.auditCluster();
     }
 

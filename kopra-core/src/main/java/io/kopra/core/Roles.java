@@ -81,7 +81,7 @@ final class Roles {
             Evaluator evaluator) {
         this.context = context;
         changeLog = new ChangeLog(context, recovered);
-        grantor = new LeaseGrantor(context, changeLog, maxLeaseNanos);
+        grantor = new LeaseGrantor(context, changeLog, peerRecords, maxLeaseNanos);
         backlog = new BacklogReader(context, peerRecords);
         leases = new LeaseHolder(context, peerRecords, backlog);
 
@@ -89,7 +89,7 @@ final class Roles {
         learner = new Learner(context, retention);
         acceptor = new Acceptor(context, changeLog, grantor, retention, learner);
         replicator = new Replicator(context, acceptor, retention);
-        elections = new Elections(context, replicator);
+        elections = new Elections(context, replicator, leases);
         LeaderChoice leaderChoice = new LeaderChoice(context, leases);
 
         repairer = new Repairer(context, leaderChoice, learner, replicator, elections);

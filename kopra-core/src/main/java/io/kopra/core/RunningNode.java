@@ -153,9 +153,13 @@ final class RunningNode implements Membership.Host {
         if (cached != null) {
             handleIfFromVoter(cached, site, memberId, shardMapVersion, message);
         } else if (!replicas.isBacklogged()) {
-            replicas.withReplica(
-                    message.getGroupId(),
-                    replica -> handleIfFromVoter(replica, site, memberId, shardMapVersion, message));
+            int incarnation = peerRecords.getIncarnation(memberId);
+            replicas.withReplica(message.getGroupId(), replica -> {
+                // A sender that restarted during the load may already hold a grant that excludes its earlier messages.
+                if (peerRecords.getIncarnation(memberId) == incarnation) {
+                    handleIfFromVoter(replica, site, memberId, shardMapVersion, message);
+                }
+            });
         }
     }
 

@@ -30,6 +30,7 @@ public final class LeaseGrantor {
 
     private final NodeContext context;
     private final ChangeLog changeLog;
+    private final PeerRecords peerRecords;
     private final Map<Integer, Holder> holders = new HashMap<>();
     /** By member id. */
     private final Map<Integer, FormerGrant> formerGrants = new HashMap<>();
@@ -40,9 +41,10 @@ public final class LeaseGrantor {
     private long lastReplyId;
 
     /** {@code maxLeaseNanos} is the longest duration that an earlier incarnation may have just granted. */
-    public LeaseGrantor(NodeContext context, ChangeLog changeLog, long maxLeaseNanos) {
+    public LeaseGrantor(NodeContext context, ChangeLog changeLog, PeerRecords peerRecords, long maxLeaseNanos) {
         this.context = context;
         this.changeLog = changeLog;
+        this.peerRecords = peerRecords;
         earlierGrantsUntilNanos = context.getNowNanos() + maxLeaseNanos;
         lastReplyId = (long) context.incarnation() << 40;
     }
@@ -91,7 +93,8 @@ public final class LeaseGrantor {
                 .setCursor(changeLog.getSettledSequence())
                 .setReaderCursor(changeLog.getLastSequence());
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
-        if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId) {
+        if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
+                && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
             long leaseNanos = context.getIntervals().leaseNanos();
             holder.lastGrantingReplyId = lastReplyId;
             holder.grantedUntilNanos = context.getNowNanos() + leaseNanos;

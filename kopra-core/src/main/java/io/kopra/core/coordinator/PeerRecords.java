@@ -36,6 +36,20 @@ public final class PeerRecords {
         return durableRecords.getOrDefault(memberId, PeerRecord.getDefaultInstance());
     }
 
+    /**
+     * Returns whether this node durably refuses the peer's incarnations before {@code incarnation}. Every accept of
+     * theirs is then synced and listed, because the record was saved after it.
+     */
+    boolean hasFencedEarlierIncarnations(int memberId, int incarnation) {
+        return getDurableRecord(memberId).getIncarnation() >= incarnation;
+    }
+
+    /** Returns the latest incarnation of the member that this node has admitted, or 0. */
+    public int getIncarnation(int memberId) {
+        PeerRecord.Builder record = records.get(memberId);
+        return record == null ? 0 : record.getIncarnation();
+    }
+
     /** Notes that the marks for the peer's changes through {@code cursor} are in the WAL, or in its open batch. */
     void advanceCursor(int memberId, long cursor) {
         PeerRecord.Builder record = getBuilder(memberId);

@@ -2,6 +2,7 @@ package io.kopra.core.paxos;
 
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
@@ -35,11 +36,13 @@ public final class Elections {
 
     private final NodeContext context;
     private final Replicator replicator;
+    private final LeaseHolder leases;
     private final ActiveGroups<Election> elections = new ActiveGroups<>();
 
-    public Elections(NodeContext context, Replicator replicator) {
+    public Elections(NodeContext context, Replicator replicator, LeaseHolder leases) {
         this.context = context;
         this.replicator = replicator;
+        this.leases = leases;
     }
 
     /** Tries to become the group's leader, unless this node is it or is already trying. The replica must have rows. */
@@ -47,12 +50,36 @@ public final class Elections {
         if (context.isLeading(replica) || isRunning(replica)) {
             return;
         }
-        Ballot ballot = context.createBallot(replica.getPromisedBallot().getRound() + 1);
-        Election election = new Election(ballot, context.getVoters(replica).getEpoch(), expectsWrite);
+        VoterSet voters = context.getVoters(replica);
+        int round = replica.getPromisedBallot().getRound();
+        if (canResumeRound(replica, voters)) {
+            context.countEvent(EventCounts.Event.RESUMED_ROUNDS);
+            context.replicas().logPromiseIfHigher(replica, context.createBallot(round));
+            replicator.startLeading(replica, voters, List.of(), expectsWrite);
+            return;
+        }
+        Ballot ballot = context.createBallot(round + 1);
+        Election election = new Election(ballot, voters.getEpoch(), expectsWrite);
         context.countEvent(EventCounts.Event.ELECTIONS);
         context.replicas().logPromiseIfHigher(replica, ballot);
         elections.putState(replica, election);
         sendPrepare(replica, election);
+    }
+
+    /**
+     * Returns whether this node led the group before its restart, and may lead it again with no {@code Prepare}
+     * (journal/first-write.md). In the same round, only this member's incarnations lie between the two ballots. Each
+     * grantor refuses those, and has listed what it accepted from them for the groups that this site reads. So with a
+     * majority of grants and no mark, no lower ballot has chosen or can choose a position beyond this replica's log.
+     */
+    private boolean canResumeRound(Replica replica, VoterSet voters) {
+        Ballot promised = replica.getPromisedBallot();
+        return promised.getMemberId() == context.topology().getMemberId()
+                && Ballots.isSame(promised, replica.getAcceptedBallot())
+                && !replica.hasTail()
+                && replica.getMark() == null
+                && SiteSets.contains(replica.getState().getPlacement().getReaderSites(), context.getSite())
+                && leases.hasMajorityGrant(voters);
     }
 
     public boolean isRunning(Replica replica) {

@@ -13,6 +13,7 @@ public final class EventCounts {
         FORWARDED_REQUESTS,
         COMMITS,
         ELECTIONS,
+        RESUMED_ROUNDS,
         ADOPTED_ENTRIES,
         LEASE_WAITS,
         HEDGES,

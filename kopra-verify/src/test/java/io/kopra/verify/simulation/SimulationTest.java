@@ -27,6 +27,7 @@ class SimulationTest {
         assertThat(report.faultCount()).isGreaterThanOrEqualTo(5L * SEED_COUNT);
         assertThat(List.of(
                         "adopted_entries",
+                        "resumed_rounds",
                         "lease_waits",
                         "follower_local_reads",
                         "installed_snapshots",

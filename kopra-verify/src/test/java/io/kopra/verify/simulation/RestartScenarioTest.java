@@ -1,0 +1,103 @@
+package io.kopra.verify.simulation;
+
+import static io.kopra.verify.simulation.ScriptedCluster.A;
+import static io.kopra.verify.simulation.ScriptedCluster.B;
+import static io.kopra.verify.simulation.ScriptedCluster.C;
+import static io.kopra.verify.simulation.ScriptedCluster.D;
+import static io.kopra.verify.simulation.ScriptedCluster.E;
+import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.core.proto.Frame;
+import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which a restarted leader resumes its round with no {@code Prepare}, or must not. */
+class RestartScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void writesWithoutPrepareAfterEachRestart() {
+        for (int restartIndex = 0; restartIndex < 2; restartIndex++) {
+            script.getMachine(A).cutPower().run();
+            script.runFor(2 * LEASE_NANOS);
+            script.sentMessages.clear();
+            assertThat(script.commitWrite(A)).isEqualTo(2 + restartIndex);
+            assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasPrepare());
+            script.runFor(LEASE_NANOS);
+        }
+        script.auditCluster();
+    }
+
+    /** With grants, the mark forces a {@code Prepare}. Without, the leader has no mark, and must not trust that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void adoptsEntryThatOnlyTheOtherVotersSynced(boolean receivesGrants) {
+        Runnable restart = loseLeaderBeforeItsSync();
+        Runnable allowRepair = script.dropMessages(sent -> sent.message().hasFetch());
+        Runnable allowGrants = dropGrants(receivesGrants ? List.of() : List.of(B, C, D, E));
+        restart.run();
+        script.runFor(LEASE_NANOS * 2 / 5);
+        assertThat(script.commitWrite(A)).isEqualTo(3);
+        allowRepair.run();
+        allowGrants.run();
+        script.auditCluster();
+    }
+
+    /** D and E hold the entry, and B's sync will make a majority. Until then, a grant from B would not list it. */
+    @Test
+    void adoptsEntryThatAGrantorSyncsOnlyAfterTheRestart() {
+        Runnable resumeSync = script.getHardware(B).hungSync.addHold();
+        Runnable allowAccepts = script.dropMessages(sent -> sent.receiverSite() == C);
+        Runnable restart = loseLeaderBeforeItsSync();
+        allowAccepts.run();
+        Runnable allowRepair = script.dropMessages(sent -> sent.message().hasFetch());
+        Runnable allowGrants = dropGrants(List.of(D, E));
+        restart.run();
+        script.runFor(LEASE_NANOS * 2 / 5);
+        PendingResponse write = script.execute(A, script.createWrite(GROUP_ID));
+        resumeSync.run();
+        assertThat(script.awaitSuccesses(List.of(write)).getFirst().getPosition())
+                .isEqualTo(3);
+        allowRepair.run();
+        allowGrants.run();
+        script.auditCluster();
+    }
+
+    /** Drops the lease replies from {@code grantorSites} to A. */
+    private Runnable dropGrants(List<Integer> grantorSites) {
+        return script.addRule(transmission -> {
+            Frame frame = transmission.getFrame();
+            if (grantorSites.contains(transmission.getSender().getSite())
+                    && transmission.getReceiver().getSite() == A) {
+                transmission.replaceFrame(frame.toBuilder()
+                        .clearNodeMessages()
+                        .addAllNodeMessages(frame.getNodeMessagesList().stream()
+                                .filter(message -> !message.hasLeaseReply())
+                                .toList())
+                        .build());
+            }
+        });
+    }
+
+    /** Sends position 2 to every voter, and cuts the power of A before its own sync. Returns the restart. */
+    private Runnable loseLeaderBeforeItsSync() {
+        script.sentMessages.clear();
+        Runnable resumeSync = script.getHardware(A).hungSync.addHold();
+        // A batch behind an unfinished sync is not even written, so the power loss certainly drops it.
+        script.submit(A, script.createWrite("other"));
+        script.runFor(ROUND_TRIP_NANOS / 10);
+        script.submit(A, script.createWrite(GROUP_ID));
+        script.runUntil(() -> script.sentMessages.stream()
+                .anyMatch(sent -> sent.receiverSite() == E && sent.message().hasAccept()));
+        script.runFor(ROUND_TRIP_NANOS / 10);
+        Runnable restart = script.getMachine(A).cutPower();
+        resumeSync.run();
+        return restart;
+    }
+}

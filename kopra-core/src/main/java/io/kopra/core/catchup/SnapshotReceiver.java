@@ -152,7 +152,7 @@ public final class SnapshotReceiver {
                 || transfer.waitingChunk != null) {
             return;
         }
-        if (chunk.getIsRefused() || chunk.getChecksum() != SnapshotSender.computeChecksum(chunk.getEffects())) {
+        if (chunk.getIsRefused() || !SnapshotChunks.isValid(chunk)) {
             if (site == transfer.sourceSite) {
                 transfer.failedSites |= SiteSets.of(site);
                 requestChunk(replica, transfer);

@@ -1,15 +1,12 @@
 package io.kopra.core.catchup;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.NodeContext;
-import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.proto.SnapshotRequest;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
-import io.kopra.core.replica.StoreKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -50,15 +47,7 @@ public final class SnapshotSender {
             byteCount[0] += row.getSerializedSize();
             return puts.add(Mutation.newBuilder().setPut(row).build());
         });
-        KeyRange.Builder range = KeyRange.newBuilder()
-                .setStart(chunk.getStartKey())
-                .setEnd(chunk.getNextKey().isEmpty() ? StoreKeys.GROUP_END : chunk.getNextKey());
-        ByteString effects = Effects.newBuilder()
-                .addMutations(Mutation.newBuilder().setDeleteRange(range))
-                .addAllMutations(puts)
-                .build()
-                .toByteString();
-        return chunk.setEffects(effects).setChecksum(computeChecksum(effects));
+        return SnapshotChunks.encodeRows(chunk, puts);
     }
 
     public static int computeChecksum(ByteString effects) {

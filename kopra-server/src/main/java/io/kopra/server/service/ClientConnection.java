@@ -1,7 +1,6 @@
 package io.kopra.server.service;
 
 import io.grpc.Attributes;
-import io.grpc.ServerCall;
 import io.grpc.ServerTransportFilter;
 import io.kopra.server.transport.IoThreads;
 import java.util.Objects;
@@ -9,7 +8,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts the response bytes that wait for one connection's client to read them. Thread-safe.
+ * Counts the response bytes that wait for one connection's client to read them, and the bytes of its unfinished
+ * requests. Thread-safe.
  */
 final class ClientConnection {
     static final long MAX_UNSENT_BYTES = 32 << 20;
@@ -23,6 +23,7 @@ final class ClientConnection {
     private final Executor ioThread;
     private final AtomicLong totalUnsentBytes;
     private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicLong unfinishedBytes = new AtomicLong();
 
     private ClientConnection(Executor ioThread, AtomicLong totalUnsentBytes) {
         this.ioThread = ioThread;
@@ -41,8 +42,8 @@ final class ClientConnection {
         };
     }
 
-    static ClientConnection getConnection(ServerCall<?, ?> call) {
-        return Objects.requireNonNull(call.getAttributes().get(KEY));
+    static ClientConnection getConnection(Attributes callAttributes) {
+        return Objects.requireNonNull(callAttributes.get(KEY));
     }
 
     void runOnIoThread(Runnable task) {
@@ -56,6 +57,11 @@ final class ClientConnection {
             return responseBytes < KEEPING_UP_BYTES || totalBytes < MAX_TOTAL_UNSENT_BYTES;
         }
         return ownBytes < MAX_UNSENT_BYTES && totalBytes < MAX_TOTAL_UNSENT_BYTES / 2;
+    }
+
+    /** Returns the new count. */
+    long addUnfinishedBytes(long byteCount) {
+        return unfinishedBytes.addAndGet(byteCount);
     }
 
     void addUnsentBytes(long byteCount) {

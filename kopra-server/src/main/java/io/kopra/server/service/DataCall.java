@@ -34,7 +34,7 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
         this.call = call;
         this.loop = loop;
         this.requests = requests;
-        this.connection = ClientConnection.getConnection(call);
+        this.connection = ClientConnection.getConnection(call.getAttributes());
     }
 
     @Override

@@ -42,6 +42,7 @@ public final class RpcServer {
     public record Services(KopraService kopra, BindableService admin, PeerService peer) {}
 
     private final HealthStatusManager health = new HealthStatusManager();
+    private final UnfinishedMessages unfinishedMessages = new UnfinishedMessages();
     private final Server server;
 
     /** Listens at once. {@code sslContext} is null for plaintext, where every caller has every permission. */
@@ -63,6 +64,7 @@ public final class RpcServer {
                 .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
+                .addStreamTracerFactory(unfinishedMessages)
                 .addTransportFilter(new AccessControl(sslContext == null))
                 .addTransportFilter(services.kopra().createConnectionFilter(ioThreads))
                 .addService(requireRole(Role.CLIENT, services.kopra().bindService()))
@@ -87,6 +89,11 @@ public final class RpcServer {
         ServingStatus status = isServing ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
         health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
         health.setStatus(KopraGrpc.SERVICE_NAME, status);
+    }
+
+    /** Returns the bytes of the messages that clients have begun to send and not finished. */
+    public long getUnfinishedBytes() {
+        return unfinishedMessages.getTotalBytes();
     }
 
     /** Closes the port and every connection. */

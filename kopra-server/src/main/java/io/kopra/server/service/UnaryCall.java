@@ -9,17 +9,14 @@ import io.kopra.server.loop.EventLoop;
 import java.io.InputStream;
 
 /** {@code Kopra.Execute}. */
-final class UnaryCall extends DataCall<Response> {
-    private boolean hasRequest;
+final class UnaryCall extends SingleRequestCall {
 
     UnaryCall(ServerCall<InputStream, Response> call, EventLoop loop, RequestQueue requests) {
         super(call, loop, requests);
-        call.request(1);
     }
 
     @Override
-    public void onMessage(InputStream message) {
-        hasRequest = true;
+    void handleRequest(InputStream message) {
         RequestQueue.Submission submission =
                 createSubmission(response -> runOnIoThreadAfterIteration(() -> sendResponse(response)));
         Response refusal;
@@ -31,13 +28,6 @@ final class UnaryCall extends DataCall<Response> {
         submission.flush();
         if (refusal != null) {
             sendResponse(refusal);
-        }
-    }
-
-    @Override
-    public void onHalfClose() {
-        if (!hasRequest) {
-            closeCall(Status.INVALID_ARGUMENT.withDescription("The call has no request"));
         }
     }
 

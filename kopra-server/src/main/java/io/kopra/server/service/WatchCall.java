@@ -13,19 +13,16 @@ import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code Kopra.Watch}: each response starts the next watch request, once the client has read enough. */
-final class WatchCall extends DataCall<Response> {
-    private boolean hasRequest;
+final class WatchCall extends SingleRequestCall {
     private @Nullable Request nextRequest;
 
     WatchCall(ServerCall<InputStream, Response> call, EventLoop loop, RequestQueue requests) {
         super(call, loop, requests);
         call.sendHeaders(new Metadata());
-        call.request(1);
     }
 
     @Override
-    public void onMessage(InputStream message) {
-        hasRequest = true;
+    void handleRequest(InputStream message) {
         long requestId = 0;
         try {
             RequestDecoder decoder = RequestDecoder.readRequest(message);
@@ -40,13 +37,6 @@ final class WatchCall extends DataCall<Response> {
             submitRequest(request);
         } catch (KopraException e) {
             sendError(createSubmission(_ -> {}).createRefusal(requestId, e.getError()));
-        }
-    }
-
-    @Override
-    public void onHalfClose() {
-        if (!hasRequest) {
-            closeCall(Status.INVALID_ARGUMENT.withDescription("The call has no request"));
         }
     }
 

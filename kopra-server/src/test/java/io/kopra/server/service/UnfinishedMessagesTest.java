@@ -1,0 +1,168 @@
+package io.kopra.server.service;
+
+import static io.kopra.server.Fixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
+import io.grpc.stub.ClientCalls;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.WatchRequest;
+import io.kopra.client.config.Addresses;
+import io.kopra.server.Fixtures;
+import io.kopra.server.StubServer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class UnfinishedMessagesTest {
+    private static final int SENT_BYTES = 8 << 20;
+
+    /** A gRPC message header that announces twice the bytes that follow it. */
+    private static final byte[] HALF_MESSAGE = ByteBuffer.allocate(5 + SENT_BYTES)
+            .put((byte) 0)
+            .putInt(2 * SENT_BYTES)
+            .array();
+
+    private StubServer server;
+
+    @BeforeEach
+    void startServer() throws Exception {
+        server = new StubServer(Fixtures.findFreeAddress(), null);
+    }
+
+    @AfterEach
+    void stopServer() throws InterruptedException {
+        server.close();
+    }
+
+    @Test
+    void boundsUnfinishedMessagesAndServesOtherClients() throws Exception {
+        List<Channel> connections =
+                Stream.generate(this::openConnection).limit(3).toList();
+        var stub = KopraGrpc.newBlockingV2Stub(server.openChannel(null));
+
+        sendHalfMessages(connections.getFirst());
+        assertThat(server.rpcServer.getUnfinishedBytes())
+                .isBetween(UnfinishedMessages.MAX_CONNECTION_BYTES / 2, UnfinishedMessages.MAX_CONNECTION_BYTES);
+        assertThat(stub.execute(createCommit(16 << 20)).hasError()).isFalse();
+
+        sendHalfMessages(connections.get(1));
+        sendHalfMessages(connections.get(2));
+        assertThat(server.rpcServer.getUnfinishedBytes())
+                .isLessThanOrEqualTo(UnfinishedMessages.MAX_TOTAL_BYTES + (1 << 20));
+        assertThatThrownBy(() -> stub.execute(createCommit(16 << 20)))
+                .hasMessageContaining("RESOURCE_EXHAUSTED: Unfinished messages");
+        assertThat(stub.execute(createCommit(256 << 10)).hasError()).isFalse();
+
+        connections.forEach(connection -> connection.close().syncUninterruptibly());
+        waitUntil("nothing is unfinished", () -> server.rpcServer.getUnfinishedBytes() == 0);
+    }
+
+    @Test
+    void endsAWatchThatSendsASecondRequest() throws Exception {
+        server.callHandler = (_, _) -> {};
+        var method = KopraGrpc.getWatchMethod().toBuilder()
+                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                .build();
+        var stream = ClientCalls.blockingBidiStreamingCall(server.openChannel(null), method, CallOptions.DEFAULT);
+        Request watch =
+                Request.newBuilder().setWatch(WatchRequest.getDefaultInstance()).build();
+        stream.write(watch);
+        stream.write(watch);
+
+        assertThatThrownBy(stream::read).hasMessageContaining("CANCELLED");
+    }
+
+    private Channel openConnection() {
+        InetSocketAddress address = Addresses.parseAddress(server.address);
+        return new Bootstrap()
+                .group(server.ioThreads.getGroup())
+                .channel(EpollSocketChannel.class)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline()
+                                .addLast(
+                                        Http2FrameCodecBuilder.forClient()
+                                                .gracefulShutdownTimeoutMillis(0)
+                                                .build(),
+                                        new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()));
+                    }
+                })
+                .connect(address.getHostString(), address.getPort())
+                .syncUninterruptibly()
+                .channel();
+    }
+
+    /** Begins more messages than a connection may hold, and returns when the server has read them. */
+    private void sendHalfMessages(Channel connection) throws Exception {
+        for (long byteCount = 0; byteCount < UnfinishedMessages.MAX_CONNECTION_BYTES; byteCount += SENT_BYTES) {
+            var _ = sendHalfMessage(connection);
+        }
+        assertThat(sendHalfMessage(connection).get().get("grpc-message")).contains("Unfinished messages");
+    }
+
+    /** Returns the trailers with which the server ends the stream. */
+    private Future<Http2Headers> sendHalfMessage(Channel connection) {
+        CompletableFuture<Http2Headers> trailers = new CompletableFuture<>();
+        Http2StreamChannel stream = new Http2StreamChannelBootstrap(connection)
+                .handler(new SimpleChannelInboundHandler<Http2HeadersFrame>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, Http2HeadersFrame frame) {
+                        trailers.complete(frame.headers());
+                    }
+                })
+                .open()
+                .syncUninterruptibly()
+                .getNow();
+        Http2Headers headers = new DefaultHttp2Headers()
+                .method("POST")
+                .scheme("http")
+                .authority(server.address)
+                .path("/" + KopraGrpc.getExecuteMethod().getFullMethodName())
+                .add("content-type", "application/grpc")
+                .add("te", "trailers");
+        stream.writeAndFlush(new DefaultHttp2HeadersFrame(headers)).syncUninterruptibly();
+        stream.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(HALF_MESSAGE)))
+                .awaitUninterruptibly();
+        return trailers;
+    }
+
+    private static Request createCommit(int valueBytes) {
+        Request.Builder request = Request.newBuilder();
+        request.getCommitBuilder()
+                .getWritesBuilder()
+                .addMutations(Mutations.createPut(ByteString.EMPTY, ByteString.copyFrom(new byte[valueBytes])));
+        return request.build();
+    }
+}

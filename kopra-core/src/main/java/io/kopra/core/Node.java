@@ -167,6 +167,18 @@ public final class Node {
         target.getRoles().submitCall(call, onResponse);
     }
 
+    /**
+     * Prepares a planned stop: other sites take over this node's groups, while it still confirms their entries. Runs
+     * {@code onFinished} when its leases have ended, so that no commit waits for them, or when no majority would remain.
+     */
+    public void resignLeadership(Runnable onFinished) {
+        if (running == null) {
+            onFinished.run();
+        } else {
+            running.resignLeadership(onFinished);
+        }
+    }
+
     /** Fires due timers and flushes frames and the WAL batch. Returns the monotonic time of the next due work. */
     public long finishIteration() {
         runtime.timers().fireDueTimers();

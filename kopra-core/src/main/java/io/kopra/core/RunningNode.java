@@ -88,6 +88,22 @@ final class RunningNode implements Membership.Host {
         return topology.getShardMap();
     }
 
+    /** See {@link Node#resignLeadership}. */
+    void resignLeadership(Runnable onFinished) {
+        context.detector().startResignation();
+        awaitLeaseEnd(context.getNowNanos() + context.getIntervals().leaseNanos(), onFinished);
+    }
+
+    private void awaitLeaseEnd(long leaseEndNanos, Runnable onFinished) {
+        context.runtime().timers().scheduleAfter(context.getIntervals().getLingerNanos(), () -> {
+            if (context.getNowNanos() < leaseEndNanos && context.detector().hasMajorityOfPeers()) {
+                awaitLeaseEnd(leaseEndNanos, onFinished);
+            } else {
+                onFinished.run();
+            }
+        });
+    }
+
     private Frame.Builder createFrame() {
         return Frame.newBuilder()
                 .setFormatVersion(Node.FORMAT_VERSION)

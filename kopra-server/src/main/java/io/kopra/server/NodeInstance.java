@@ -1,5 +1,7 @@
 package io.kopra.server;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -105,6 +107,16 @@ final class NodeInstance {
         loop.submitEvent(Priority.CONTROL, () -> rpcServer.setServing(false));
         if (!requests.drainRequests(DRAIN_TIMEOUT)) {
             LOGGER.warning("Stopping with requests that did not end within " + DRAIN_TIMEOUT);
+        }
+    }
+
+    /** Lets other sites take over this node's groups. That takes one lease duration if they have a majority. */
+    void resignLeadership(Duration leaseDuration) throws InterruptedException {
+        CountDownLatch resigned = new CountDownLatch(1);
+        loop.submitEvent(Priority.CONTROL, () -> node.resignLeadership(resigned::countDown));
+        Duration timeout = leaseDuration.plus(DRAIN_TIMEOUT);
+        if (!resigned.await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+            LOGGER.warning("Stopping although the leadership was not resigned within " + timeout);
         }
     }
 

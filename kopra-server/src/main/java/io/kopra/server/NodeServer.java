@@ -79,7 +79,7 @@ public final class NodeServer implements AutoCloseable {
         terminated.await();
     }
 
-    /** Refuses new client requests, waits briefly for the running ones, and releases the port and the directory. */
+    /** Refuses new client requests, finishes the running ones, resigns, and releases the port and the directory. */
     @Override
     public synchronized void close() throws IOException {
         if (terminated.getCount() == 0) {
@@ -144,6 +144,7 @@ public final class NodeServer implements AutoCloseable {
         try {
             if (instanceFailure.get() == null) {
                 current.drainRequests();
+                current.resignLeadership(config.protocol().timing().leaseDuration());
             }
             current.stop();
         } catch (InterruptedException e) {

@@ -29,6 +29,7 @@ public final class FailureDetector {
     private long lastCheckNanos;
     private long healthySinceNanos;
     private boolean isHealthy = true;
+    private boolean isResigning;
 
     public FailureDetector(
             NodeRuntime runtime,
@@ -45,7 +46,7 @@ public final class FailureDetector {
         healthySinceNanos = lastCheckNanos;
     }
 
-    /** Returns whether this node has a two-way majority in some shard, and a working WAL. */
+    /** Returns whether this node has a two-way majority in some shard and a working WAL, and is not resigning. */
     public boolean isHealthy() {
         return isHealthy;
     }
@@ -55,6 +56,21 @@ public final class FailureDetector {
         return isHealthy
                 && runtime.getNowNanos() - healthySinceNanos
                         > runtime.intervals().leaseNanos();
+    }
+
+    /** Reports this node as unhealthy from now on, so that other sites lead its groups. It still votes. */
+    public void startResignation() {
+        isResigning = true;
+        sendHeartbeats();
+    }
+
+    public boolean isResigning() {
+        return isResigning;
+    }
+
+    /** Returns whether some shard of this node has a live majority without it. */
+    public boolean hasMajorityOfPeers() {
+        return voterSets.stream().anyMatch(voters -> SiteSets.countSites(voters.getLiveSites()) > voters.getMajority());
     }
 
     /** Updates the suspicions and sends a heartbeat to each peer. Called once per tick. */
@@ -102,7 +118,7 @@ public final class FailureDetector {
                 || voterSets.stream()
                         .anyMatch(
                                 voters -> SiteSets.countSites(voters.selectSites(isReachable)) >= voters.getMajority());
-        isHealthy = hasMajority && !isWalStalled.getAsBoolean();
+        isHealthy = hasMajority && !isWalStalled.getAsBoolean() && !isResigning;
         if (!isHealthy) {
             healthySinceNanos = nowNanos;
         }

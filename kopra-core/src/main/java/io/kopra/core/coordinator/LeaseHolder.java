@@ -85,7 +85,8 @@ public final class LeaseHolder {
         // A node that cannot write cannot confirm entries either, so its leases must lapse for commits to go on.
         if (grantor.unprocessedCount > 0
                 || context.batches().isStalled()
-                || context.batches().isBacklogged()) {
+                || context.batches().isBacklogged()
+                || context.detector().isResigning()) {
             return;
         }
         long nowNanos = context.getNowNanos();

@@ -13,11 +13,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.core.proto.Frame;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Schedules in which a restarted leader resumes its round with no {@code Prepare}, or must not. */
+/** Schedules in which a leader stops, and later resumes its round with no {@code Prepare} or must not. */
 class RestartScenarioTest {
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
 
@@ -31,6 +32,20 @@ class RestartScenarioTest {
             assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasPrepare());
             script.runFor(LEASE_NANOS);
         }
+        script.auditCluster();
+    }
+
+    @Test
+    void commitsWithoutLeaseWaitDuringAndAfterAPlannedStop() {
+        script.createGroups(List.of("idle"));
+        AtomicBoolean hasResigned = new AtomicBoolean();
+        script.getMachine(A).runOnNode(node -> node.resignLeadership(() -> hasResigned.set(true)));
+        script.runFor(ROUND_TRIP_NANOS);
+        assertThat(script.commitWrites(B, List.of(GROUP_ID), 1)).isLessThan(4 * ROUND_TRIP_NANOS);
+        script.runUntil(hasResigned::get);
+        Runnable restart = script.getMachine(A).killProcess();
+        assertThat(script.commitWrites(B, List.of(GROUP_ID, "idle"), 1)).isLessThan(4 * ROUND_TRIP_NANOS);
+        restart.run();
         script.auditCluster();
     }
 

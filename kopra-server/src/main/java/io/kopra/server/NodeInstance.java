@@ -1,7 +1,5 @@
 package io.kopra.server;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CountDownLatch;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -33,6 +31,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.logging.Logger;
 

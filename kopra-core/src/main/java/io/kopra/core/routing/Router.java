@@ -9,6 +9,7 @@ import io.kopra.core.proto.Placement;
 import io.kopra.core.read.ReadService;
 import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.WritePipeline;
 
@@ -90,6 +91,9 @@ public final class Router {
                 leaderChoice.chooseLeaderSite(replica, voters, call.getOrigin().declinedSites());
         if (site == context.getSite() || leaderChoice.canTakeBack(replica, voters)) {
             writes.submitWrite(replica, call);
+            if (call.getRequest().hasCommit() && !call.isDone() && !context.isLeading(replica)) {
+                context.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);
+            }
         } else if (site == LeaderChoice.NO_SITE) {
             call.fail(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
         } else {

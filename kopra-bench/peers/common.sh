@@ -1,4 +1,4 @@
-# Sourced by each peer script after it sets $peer and $store_class. docs/benchmarks.md lists the environment variables.
+# Sourced by each peer script after it sets $peer and $store_class. docs/comparison.md lists the environment variables.
 set -euo pipefail
 
 source_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)

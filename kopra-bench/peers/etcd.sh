@@ -19,6 +19,8 @@ install_etcd() (
 [[ -d $install_directory ]] || install_etcd
 start_proxy 2379 2380
 
+# Fewer garbage collections give half as many commits again per core as the default of 100 (journal/comparison.md).
+export GOGC=${GOGC:-1000}
 members=$(for site in 1 2 3 4 5; do echo "site$site=http://127.0.0.$site:2380"; done | paste -sd,)
 for site in 1 2 3 4 5; do
     start_server "$site" "$install_directory/usr/bin/etcd" --name "site$site" --data-dir "$run_directory/data$site" \

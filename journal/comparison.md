@@ -1,0 +1,39 @@
+# Comparing with other stores
+
+## The problem
+
+The target is five times the best peer's commits per core-second, in the same run. The planning figure for etcd was 785,
+with default settings. A comparison with an untuned peer would overstate the lead.
+
+## Tuning
+
+All runs were on one idle 32-vCPU machine within 40 minutes, with Kopra at commit 8899ddb. Steal time was at most 0.07 cores
+in the peak runs. Figures are commits per core-second.
+
+| Store | Setting | Peak runs | Sweep, by client count | Kept |
+|---|---|---|---|---|
+| etcd | Default | 960 | 867, 899, 854, 932 | |
+| etcd | `GOGC=400` | 1,184, 1,215, 1,130 | 1,337, 1,556, 1,373, 1,362 | |
+| etcd | `GOGC=1000` | 1,496 | 1,359, 1,405, 1,733, 1,700 | Yes |
+| MongoDB | Default | 220 | 236, 226, 213 | Yes |
+| MongoDB | No compression of the network, the journal or collections | 245, 222, 222 | 218, 249, 221 | |
+| Cassandra | Paxos v2, group commit, trie memtables, as planned | 189, 192, 151 | 178, 207 | Yes |
+| Kopra | Default | 3,510, 3,663, 3,758 | 2,706, 3,422, 2,423 | |
+| Kopra | Five full replicas | 2,899, 2,468, 2,416 | 2,522, 2,947, 3,054 | |
+
+- One environment variable gave etcd 56% in single runs, and moved five times its figure from about 4,800 to 7,500, which is
+  near the roofline of 7,700. Part of that gain may be the run's length: the default and `GOGC=1000` ran one peak each, on a
+  smaller database than the later peaks of `GOGC=400`. Its memory use was not recorded.
+- At its peak, etcd answered 2 to 7% of its commits with an error, which the driver counts as indeterminate. None of them
+  was stored. Kopra had no such outcome in 8.9 million commits.
+- I expected MongoDB to gain from not compressing incompressible rows. The difference is within the noise: its primary is
+  saturated by the transactions themselves. The documented figures are those of the three runs without compression.
+- Cassandra was not tuned further. It would need eight times its figure to be the best peer.
+- Kopra with 12,000 clients fell to 24,311 commits a second with a p99 of 4.5 s, in a step with 0.56 cores of steal time.
+  With five full replicas it slowed from run to run; the cause was not profiled.
+
+## What the driver hides
+
+It chooses the client's site independently of the mailbox. A store with one leader does not care, but Kopra forwards four
+in five reads and commits, which costs two more frames each and a round trip. I left that unchanged, because a driver that
+knows about homes would no longer be the same driver.

@@ -9,13 +9,18 @@ import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.Request;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.cluster.LinkRule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -132,6 +137,39 @@ class OutageScenarioTest {
         script.makeReader(GROUP_ID, C);
         releaseBacklog.run();
         script.auditCluster();
+    }
+
+    @Test
+    void largeCommitsAndACopyOnACappedLinkDelayNoOtherGroupAndCostNoLease() {
+        String largeGroupId = "large";
+        script.createGroups(List.of(largeGroupId));
+        script.cluster.getNetwork().limitBandwidth(200_000);
+        List<Request> requests = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            requests.add(script.createWrite(
+                    largeGroupId, script.testbed.registry().createAction(null, List.of(), List.of(), 600_000, 0)));
+        }
+        CommitRequest.Builder move =
+                script.testbed.client().createCommit(script.testbed.registry().allocateId());
+        move.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "d"));
+        requests.add(script.createRequest(largeGroupId).setCommit(move).build());
+
+        for (Request request : requests) {
+            PendingResponse pending = script.execute(A, request);
+            useSmallGroupUntil(pending::isAnswered);
+            script.awaitSuccesses(List.of(pending));
+        }
+        useSmallGroupUntil(() -> script.getCounter(D, "installed_snapshots") == 1);
+        assertThat(script.getCounter(A, "quorum_reads")).isZero();
+        script.auditCluster();
+    }
+
+    private void useSmallGroupUntil(BooleanSupplier condition) {
+        for (int count = 0; !condition.getAsBoolean(); count++) {
+            assertThat(count).as("writes before the condition").isLessThan(1_000);
+            assertThat(script.commitWrites(A, List.of(GROUP_ID), 1)).isLessThan(2 * ROUND_TRIP_NANOS);
+            assertThat(script.readCount(GROUP_ID, A)).isPositive();
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** The links between machines. Without rules, each lane of a link delivers every frame once, in order. */
 public final class SimulatedNetwork {
@@ -19,6 +20,8 @@ public final class SimulatedNetwork {
     private final long[][] oneWayNanos;
     private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
     private final List<LinkRule> rules = new ArrayList<>();
+    private final Map<Connection, Long> sendEndNanos = new HashMap<>();
+    private long bytesPerSecond = Long.MAX_VALUE;
 
     SimulatedNetwork(ClusterSettings settings, Scheduler scheduler, SeededRandom random, ClusterObserver observer) {
         this.scheduler = scheduler;
@@ -42,6 +45,11 @@ public final class SimulatedNetwork {
         return () -> rules.remove(rule);
     }
 
+    /** Limits each lane of each link, so that a frame waits for those before it in its lane. */
+    public void limitBandwidth(long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
     /** Returns a one-way delay between two sites, with up to a tenth of jitter. */
     public long drawDelayNanos(int fromSite, int toSite) {
         long delayNanos = oneWayNanos[fromSite][toSite];
@@ -53,9 +61,12 @@ public final class SimulatedNetwork {
         Transmission transmission = new Transmission(sender, receiver, sentFrame);
         rules.forEach(rule -> rule.applyRule(transmission));
         long nowNanos = scheduler.getNowNanos();
-        long earliestNanos = nowNanos + drawDelayNanos(sender.getSite(), receiver.getSite());
-        long delayNanos =
-                lastArrivalNanos.merge(new Connection(sender, receiver, lane), earliestNanos, Math::max) - nowNanos;
+        Connection connection = new Connection(sender, receiver, lane);
+        long sentNanos = Math.max(nowNanos, sendEndNanos.getOrDefault(connection, 0L))
+                + TimeUnit.SECONDS.toNanos(sentFrame.getSerializedSize()) / bytesPerSecond;
+        sendEndNanos.put(connection, sentNanos);
+        long earliestNanos = sentNanos + drawDelayNanos(sender.getSite(), receiver.getSite());
+        long delayNanos = lastArrivalNanos.merge(connection, earliestNanos, Math::max) - nowNanos;
         Frame frame = transmission.getFrame();
         for (int copy = 0; copy < transmission.getCopyCount(); copy++) {
             // A duplicate arrives after the delay; a single frame is the one that waits.

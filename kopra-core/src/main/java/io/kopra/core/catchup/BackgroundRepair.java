@@ -140,7 +140,7 @@ public final class BackgroundRepair {
     private int processBacklog(int maxCount) {
         int count = maxCount;
         for (; count > 0 && backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND); count--) {
-            backlog.processChange(repairer::learnEntries, replica -> tryStartWork(WorkKind.BEHIND, replica));
+            backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
         }
         return count;
     }

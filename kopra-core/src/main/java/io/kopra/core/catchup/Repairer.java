@@ -8,7 +8,6 @@ import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.proto.Fetch;
-import io.kopra.core.proto.Learn;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
@@ -65,10 +64,6 @@ public final class Repairer {
     /** Finds a leader for a group with undelivered messages. Waiting is not enough: each voter may expect another. */
     public void ensureLeader(Replica replica) {
         startRepair(replica, true, 0, Mark.getDefaultInstance());
-    }
-
-    void learnEntries(Replica replica, int site, Learn learn) {
-        learner.handleLearn(replica, site, learn);
     }
 
     private void leadGroup(Replica replica, VoterSet voters) {

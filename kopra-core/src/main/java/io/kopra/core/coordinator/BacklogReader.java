@@ -5,9 +5,7 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.BacklogPage;
 import io.kopra.core.proto.BacklogRequest;
-import io.kopra.core.proto.Learn;
 import io.kopra.core.proto.ListedChange;
-import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.replica.Replica;
 import java.util.ArrayDeque;
@@ -22,11 +20,6 @@ import java.util.function.Consumer;
 public final class BacklogReader {
     /** The next page is requested when fewer changes than this are waiting. */
     private static final int PREFETCH_CHANGES = 8_192;
-
-    /** Applies committed entries that the voter of {@code site} has sent. */
-    public interface Replayer {
-        void learnEntries(Replica replica, int site, Learn learn);
-    }
 
     private static final class Page {
         final long cursor;
@@ -117,7 +110,7 @@ public final class BacklogReader {
     }
 
     /** Marks the group of the next waiting change if it is behind, and passes its replica to {@code onProcessed}. */
-    public void processChange(Replayer replayer, Consumer<Replica> onProcessed) {
+    public void processChange(Consumer<Replica> onProcessed) {
         Source source = readySources.remove();
         WaitingChange waiting = source.changes.remove();
         if (!source.changes.isEmpty()) {
@@ -132,28 +125,10 @@ public final class BacklogReader {
         loadingCount++;
         context.replicas().withReplica(groupId, replica -> {
             loadingCount--;
-            replayEntries(replica, waiting.change(), replayer);
             context.replicas().logMarkIfBehind(replica, waiting.change().getMark());
             finishChange(source, waiting.page());
             onProcessed.accept(replica);
         });
-    }
-
-    /** Applies the change's entries if they continue the replica's log. Otherwise the group is marked and pulled. */
-    private void replayEntries(Replica replica, ListedChange change, Replayer replayer) {
-        Mark mark = change.getMark();
-        long firstPosition = mark.getPosition() + 1 - change.getEntriesCount();
-        if (change.getEntriesCount() > 0
-                && firstPosition <= replica.getCommitPosition() + 1
-                && context.findVoters(replica) != null) {
-            Learn.Builder learn = Learn.newBuilder()
-                    .setFirstPosition(firstPosition)
-                    .addAllEntries(change.getEntriesList())
-                    .setCommitPosition(mark.getPosition())
-                    .setPromisedBallot(mark.getBallot())
-                    .setIsBackground(true);
-            replayer.learnEntries(replica, mark.getBallot().getSite(), learn.build());
-        }
     }
 
     private void finishChange(Source source, Page page) {

@@ -4,7 +4,6 @@ import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.proto.Ballot;
-import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
@@ -17,7 +16,6 @@ import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +38,7 @@ public final class ChangeLog {
             int shard,
             Mark accept,
             Audience audience,
-            @Nullable Activity activity,
-            List<Entry> entries) {
+            @Nullable Activity activity) {
         int getHeldSites() {
             return activity != null
                             && activity.heldAccept != null
@@ -49,17 +46,6 @@ public final class ChangeLog {
                                     .equals(activity.heldAccept)
                     ? activity.heldSites
                     : 0;
-        }
-
-        /** Adds the entries if their leader has reported them as committed. */
-        ListedChange toReplayedChange() {
-            boolean isCommitted = activity != null
-                    && activity.heldAccept != null
-                    && Ballots.isSame(activity.heldAccept.getBallot(), accept.getBallot())
-                    && activity.heldAccept.getPosition() >= accept.getPosition();
-            return isCommitted
-                    ? toListedChange().toBuilder().addAllEntries(entries).build()
-                    : toListedChange();
         }
 
         ListedChange toListedChange() {
@@ -79,14 +65,7 @@ public final class ChangeLog {
         for (RecoveredState.LoggedAccept accept : recovered.unsettledAccepts()) {
             int shard = context.topology().computeShard(accept.groupId());
             recentAccepts.add(new RecentAccept(
-                    accept.sequence(),
-                    0,
-                    accept.groupId(),
-                    shard,
-                    accept.logEnd(),
-                    Audience.EVERY_PEER,
-                    null,
-                    List.of()));
+                    accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), Audience.EVERY_PEER, null));
         }
         settledSequence = recentAccepts.isEmpty()
                 ? recovered.lastSequence()
@@ -96,7 +75,7 @@ public final class ChangeLog {
     }
 
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
-    public void addAccept(Replica replica, Mark accept, Audience audience, List<Entry> entries) {
+    public void addAccept(Replica replica, Mark accept, Audience audience) {
         int delegatedSites = findDelegatedSites(replica, accept) & ~audience.readerSites();
         recentAccepts.add(new RecentAccept(
                 context.batches().getSyncedSequence(),
@@ -105,8 +84,7 @@ public final class ChangeLog {
                 replica.getShard(),
                 accept,
                 new Audience(audience.readerSites(), audience.skippedSites() | delegatedSites),
-                replica.getActivity(),
-                entries));
+                replica.getActivity()));
     }
 
     /**
@@ -135,8 +113,7 @@ public final class ChangeLog {
                         replica.getShard(),
                         logEnd,
                         Audience.EVERY_PEER,
-                        report,
-                        List.of())));
+                        report)));
     }
 
     /** Returns whether everything that batches through {@code sequence} had to list is in the stored lists. */
@@ -175,11 +152,9 @@ public final class ChangeLog {
             VoterSet voters = context.topology().findVoters(accept.shard());
             for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
                 int site = Integer.numberOfTrailingZeros(sites);
-                if (SiteSets.contains(accept.audience().readerSites(), site)) {
-                    readerLists.addChange(voters.getMemberId(site), accept.toListedChange());
-                } else {
-                    backlogLists.addChange(voters.getMemberId(site), accept.toReplayedChange());
-                }
+                StoredLists lists =
+                        SiteSets.contains(accept.audience().readerSites(), site) ? readerLists : backlogLists;
+                lists.addChange(voters.getMemberId(site), accept.toListedChange());
             }
         }
         storeLists(sequence);

@@ -23,8 +23,6 @@ final class StoredLists {
     /** A page ends after the stored list that brings it to this many changes. */
     private static final int TARGET_PAGE_CHANGES = 8_192;
 
-    private static final int TARGET_PAGE_BYTES = 2 << 20;
-
     /**
      * The stored changes after a cursor, through {@code cursor}.
      *
@@ -55,13 +53,7 @@ final class StoredLists {
 
     /** Adds {@code change} to the member's next list, where it replaces an earlier change of its group. */
     void addChange(int memberId, ListedChange change) {
-        unsavedChanges
-                .computeIfAbsent(memberId, _ -> new LinkedHashMap<>())
-                .put(
-                        change.getEntriesCount() == 0
-                                ? change.getGroupId()
-                                : change.getMark().getPosition() + "\0" + change.getGroupId(),
-                        change);
+        unsavedChanges.computeIfAbsent(memberId, _ -> new LinkedHashMap<>()).put(change.getGroupId(), change);
     }
 
     /** Saves the added changes under {@code sequence}. They can be read once the open batch is in the store. */
@@ -100,17 +92,15 @@ final class StoredLists {
         List<ListedChange> changes = new ArrayList<>();
         long[] readSequence = {cursor};
         long[] readCount = {0};
-        long[] byteCount = {0};
         ByteString start = createKey(memberId, cursor + 1);
         snapshot.scanRange(Table.METADATA, start, createKey(memberId, lastSequence + 1), false, (key, value) -> {
             ChangeList list = StoredMessages.parseMessage(ChangeList.parser(), value);
             changes.addAll(list.getChangesList());
             readSequence[0] = StoreKeys.parseTrailingLong(key);
             readCount[0] = readSequence[0] > recoveredSequence ? list.getCumulativeCount() : 0;
-            byteCount[0] += value.size();
-            return changes.size() < TARGET_PAGE_CHANGES && byteCount[0] < TARGET_PAGE_BYTES;
+            return changes.size() < TARGET_PAGE_CHANGES;
         });
-        return changes.size() < TARGET_PAGE_CHANGES && byteCount[0] < TARGET_PAGE_BYTES
+        return changes.size() < TARGET_PAGE_CHANGES
                 ? new Page(changes, lastSequence, true, 0)
                 : new Page(changes, readSequence[0], false, changeCount - readCount[0]);
     }

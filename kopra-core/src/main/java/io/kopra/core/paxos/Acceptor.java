@@ -119,7 +119,7 @@ public final class Acceptor {
         context.replicas().logRecord(replica, GroupRecord.newBuilder().setAccepted(accepted));
         Mark logEnd = replica.getLogEnd();
         context.batches().runAfterSync(() -> {
-            changeLog.addAccept(replica, logEnd, audience, entries);
+            changeLog.addAccept(replica, logEnd, audience);
             sendAccepted(replica, logEnd, false, audience.readerSites());
         });
     }

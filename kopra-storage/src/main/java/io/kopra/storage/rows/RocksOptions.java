@@ -1,5 +1,6 @@
 package io.kopra.storage.rows;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kopra.core.environment.Table;
@@ -105,7 +106,7 @@ final class RocksOptions implements AutoCloseable {
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(3)
                 .setMemtablePrefixBloomSizeRatio(0.02)
-                .setMemtableWholeKeyFiltering(true)
+                .setMemtableWholeKeyFiltering(!hasPrefixFilter(table))
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
@@ -115,9 +116,11 @@ final class RocksOptions implements AutoCloseable {
     /** Writes spread over all groups, so leveled compaction would rewrite a whole level for every few flushes. */
     private ColumnFamilyOptions createUniversalOptions() {
         // The Java binding has no setter for max_read_amp, the number of sorted runs that forces a merge.
-        return parseOptions(
+        // Each write is sorted, so an insert with a hint searches from the previous key, not from the skip list's top.
+        return parseOptions(Map.of(
                         "compaction_options_universal",
-                        "{min_merge_width=4;size_ratio=20;max_read_amp=12;max_size_amplification_percent=200}")
+                        "{min_merge_width=4;size_ratio=20;max_read_amp=12;max_size_amplification_percent=200}",
+                        "memtable_insert_with_hint_prefix_extractor", "capped:1"))
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setLevel0FileNumCompactionTrigger(4)
                 .setLevel0SlowdownWritesTrigger(30)
@@ -132,11 +135,11 @@ final class RocksOptions implements AutoCloseable {
         return registerResource(new ColumnFamilyOptions(options));
     }
 
-    private ColumnFamilyOptions parseOptions(String name, String value) {
+    private ColumnFamilyOptions parseOptions(Map<String, String> valuesByName) {
         Properties properties = new Properties();
-        properties.setProperty(name, value);
+        properties.putAll(valuesByName);
         return registerResource(
-                Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties), value));
+                Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties), valuesByName::toString));
     }
 
     /** Indexes and filters are partitioned: a whole one that does not fit the cache would be read for every lookup. */

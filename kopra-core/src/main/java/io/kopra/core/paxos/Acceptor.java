@@ -1,5 +1,6 @@
 package io.kopra.core.paxos;
 
+import java.util.Arrays;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.Audience;
@@ -118,10 +119,23 @@ public final class Acceptor {
                 .addAllEntries(entries);
         context.replicas().logRecord(replica, GroupRecord.newBuilder().setAccepted(accepted));
         Mark logEnd = replica.getLogEnd();
-        context.batches().runAfterSync(() -> {
+        context.batches().runAfterSync(computeSyncDelayNanos(replica, ballot.getSite()), () -> {
             changeLog.addAccept(replica, logEnd, audience);
             sendAccepted(replica, logEnd, false, audience.readerSites());
         });
+    }
+
+    /**
+     * Returns how long an accept may wait to share a later sync. The commit waits for the farthest voter of the leader's
+     * nearest majority, so a nearer voter has slack, and spends a third of it.
+     */
+    private long computeSyncDelayNanos(Replica replica, int leaderSite) {
+        VoterSet voters = context.getVoters(replica);
+        long[] negatedMicros = new long[voters.getSiteCount()];
+        Arrays.setAll(negatedMicros, site -> -voters.getRoundTripMicros(leaderSite, site));
+        long majorityMicros = -Quorums.selectMajorityValue(negatedMicros);
+        long slackMicros = majorityMicros == Integer.MAX_VALUE ? 0 : majorityMicros + negatedMicros[context.getSite()];
+        return Math.clamp(slackMicros * 1000 / 3, 0, context.getIntervals().getLingerNanos() / 4);
     }
 
     private void markMissedEntries(Replica replica, Accept accept) {

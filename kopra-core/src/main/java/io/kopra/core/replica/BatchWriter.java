@@ -171,8 +171,13 @@ public final class BatchWriter {
 
     /** Runs {@code action} once everything added so far is durable, and starts the sync in this iteration. */
     public void runAfterSync(Runnable action) {
+        runAfterSync(0, action);
+    }
+
+    /** Runs {@code action} once everything added so far is durable, and starts the sync within {@code delayNanos}. */
+    public void runAfterSync(long delayNanos, Runnable action) {
         syncActions.add(action);
-        dueNanos = 0;
+        dueNanos = delayNanos == 0 ? 0 : Math.min(dueNanos, runtime.getNowNanos() + delayNanos);
     }
 
     /** Runs {@code action} once everything added so far is durable, and lets the batch linger. */

@@ -1,6 +1,5 @@
 package io.kopra.core.paxos;
 
-import java.util.Arrays;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.Audience;
@@ -24,6 +23,7 @@ import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.SiteSets;
+import java.util.Arrays;
 import java.util.List;
 
 /** The voter's side of the protocol: promises, accepts and commit notices. Every vote is sent after its sync. */

@@ -1,12 +1,12 @@
 package io.kopra.storage.rows;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kopra.core.environment.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
@@ -120,7 +120,8 @@ final class RocksOptions implements AutoCloseable {
         return parseOptions(Map.of(
                         "compaction_options_universal",
                         "{min_merge_width=4;size_ratio=20;max_read_amp=12;max_size_amplification_percent=200}",
-                        "memtable_insert_with_hint_prefix_extractor", "capped:1"))
+                        "memtable_insert_with_hint_prefix_extractor",
+                        "capped:1"))
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setLevel0FileNumCompactionTrigger(4)
                 .setLevel0SlowdownWritesTrigger(30)
@@ -138,8 +139,8 @@ final class RocksOptions implements AutoCloseable {
     private ColumnFamilyOptions parseOptions(Map<String, String> valuesByName) {
         Properties properties = new Properties();
         properties.putAll(valuesByName);
-        return registerResource(
-                Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties), valuesByName::toString));
+        return registerResource(Objects.requireNonNull(
+                ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties), valuesByName::toString));
     }
 
     /** Indexes and filters are partitioned: a whole one that does not fit the cache would be read for every lookup. */

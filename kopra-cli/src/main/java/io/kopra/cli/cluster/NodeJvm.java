@@ -27,9 +27,6 @@ public record NodeJvm(long memoryBytes, int processorCount) {
     /** Below this, a full collection is short, and a concurrent collector's threads and tables would outweigh the heap. */
     private static final long MIN_CONCURRENT_HEAP_BYTES = 512 * MIB;
 
-    /** With fewer, ZGC's concurrent threads take the event loop's core, which is worse than G1's pauses. */
-    private static final int MIN_ZGC_PROCESSORS = 4;
-
     /** Several local clusters run at once, so a node does not take all that a large machine has. */
     private static final long MAX_SHARED_MEMORY_BYTES = 6_144 * MIB;
 
@@ -79,15 +76,11 @@ public record NodeJvm(long memoryBytes, int processorCount) {
     }
 
     /** journal/speed.md compares the collectors. */
-    private List<String> chooseCollectorOptions(long heapBytes, boolean isHeapOverridden) {
+    private static List<String> chooseCollectorOptions(long heapBytes, boolean isHeapOverridden) {
         if (heapBytes < MIN_CONCURRENT_HEAP_BYTES) {
             return List.of("-XX:+UseSerialGC");
         }
-        if (processorCount >= MIN_ZGC_PROCESSORS) {
-            return List.of("-XX:+UseZGC");
-        }
-        // What survives a collection is the work in flight, so a smaller young generation would only copy it more
-        // often.
+        // What survives a collection is the work in flight, so a smaller young generation only copies it more often.
         List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages"));
         if (!isHeapOverridden) {
             options.add("-Xmn%dm".formatted(Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES) * 2 / 5 / MIB));

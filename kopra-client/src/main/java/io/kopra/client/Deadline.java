@@ -27,9 +27,12 @@ record Deadline(long startNanos, long timeoutNanos) {
         return getRemainingNanos(nowNanos) <= 0;
     }
 
-    /** A call waits for a persistently overloaded node for a tenth of its timeout, and at least for a second. */
-    boolean isOverloadWaitExpired(long nowNanos) {
-        return nowNanos - startNanos >= Math.max(timeoutNanos / 10, MIN_OVERLOAD_WAIT_NANOS);
+    /**
+     * A call outlasts an overload of half of its timeout, such as a restarted node's warm-up. In a longer one it waits
+     * for a tenth of its timeout, and at least for a second.
+     */
+    boolean isOverloadWaitExpired(long nowNanos, long overloadStartNanos) {
+        return nowNanos - overloadStartNanos >= timeoutNanos / 2 && nowNanos - startNanos >= Math.max(timeoutNanos / 10, MIN_OVERLOAD_WAIT_NANOS);
     }
 
     /** A later commit has a node timeout beyond this deadline, so the leader could grant a turn that nobody uses. */

@@ -35,6 +35,9 @@ final class RequestWindow {
     private int outstandingCount;
     private long lastRefusalNanos;
 
+    /** When the queue was last empty. */
+    private long queueStartNanos;
+
     /** A refused request keeps its slot until the next tick, which bounds the rate of immediate refusals. */
     private int tickRefusalCount;
 
@@ -72,6 +75,7 @@ final class RequestWindow {
     /** Frees the slot of a copy that ended with {@code step}; {@code isRefusal} if it shows this window's overload. */
     void releaseSlot(RetryState.Step step, boolean isRefusal, long nowNanos) {
         if (isRefusal) {
+            queueStartNanos = isLimited() ? queueStartNanos : nowNanos;
             limit = Math.max(MIN_LIMIT, Math.min(limit, 2.0 * outstandingCount) - 1);
             lastRefusalNanos = nowNanos;
             tickRefusalCount++;
@@ -92,7 +96,7 @@ final class RequestWindow {
             if (operation.deadline.isExpired(nowNanos)
                     || (isPersistent
                             && waitingOperations.size() >= MIN_QUEUE_CAPACITY
-                            && operation.deadline.isOverloadWaitExpired(nowNanos)
+                            && operation.deadline.isOverloadWaitExpired(nowNanos, queueStartNanos)
                             && !operation.retryState.hasUndecidedCopy())) {
                 onFinish.accept(operation);
             } else {
@@ -102,8 +106,11 @@ final class RequestWindow {
         // Resuming comes last. Otherwise the oldest retries would take the free slots in every tick, and never end.
         tickRefusalCount = 0;
         resumeOperations();
-        if (waitingOperations.isEmpty() && nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
-            removeLimit();
+        if (waitingOperations.isEmpty()) {
+            queueStartNanos = nowNanos;
+            if (nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
+                removeLimit();
+            }
         }
     }
 

@@ -45,18 +45,19 @@ class ContentionTest extends FakeClusterFixture {
 
     @ParameterizedTest
     @EnumSource(names = {"OVERLOAD_SCOPE_NODE", "OVERLOAD_SCOPE_REMOTE_NODE"})
-    void refusesCommitsLongBeforeTheirTimeoutWhileANodeStaysOverloaded(OverloadScope scope) {
+    void refusesCommitsBeforeTheirTimeoutWhileANodeStaysOverloaded(OverloadScope scope) {
         Response.Builder refusal = createError(ErrorCode.OVERLOADED).toBuilder();
         refusal.getErrorBuilder().setOverloadScope(scope);
         Response refusalResponse = refusal.build();
         setHandlers(request -> request.hasCommit() ? refusalResponse : group.executeRequest(request));
         waitUntilRoutedTo(home);
-        Deadline deadline = Deadline.startTimeout(TIMEOUT);
+        Duration timeout = Duration.ofSeconds(8);
+        Deadline deadline = Deadline.startTimeout(timeout);
         List<CompletableFuture<CommitOutcome>> outcomes = new ArrayList<>();
         waitUntil(() -> {
             for (int index = 0; index < 10; index++) {
                 outcomes.add(client.getAsyncClient()
-                        .commitWrites("group-" + outcomes.size(), Writes.getDefaultInstance(), TIMEOUT));
+                        .commitWrites("group-" + outcomes.size(), Writes.getDefaultInstance(), timeout));
             }
             client.getValue(GROUP, KEY, ReadMode.CURRENT, TIMEOUT);
             return outcomes.get(0).isDone();

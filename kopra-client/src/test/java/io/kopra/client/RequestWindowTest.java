@@ -26,7 +26,8 @@ class RequestWindowTest {
 
     @Test
     void keepsRefusalsRareAndLatencyBoundedUnderPersistentOverload() {
-        runTicks(TICKS_PER_SECOND, 5 * CAPACITY_PER_TICK, CAPACITY_PER_TICK);
+        runTicks(6 * TICKS_PER_SECOND, 5 * CAPACITY_PER_TICK, CAPACITY_PER_TICK);
+        maxLatencyNanos = 0;
         answerCount = 0;
         refusalCount = 0;
         runTicks(20 * TICKS_PER_SECOND, 5 * CAPACITY_PER_TICK, CAPACITY_PER_TICK);
@@ -48,6 +49,14 @@ class RequestWindowTest {
 
         assertThat(answerCount).isEqualTo(burstCount);
         assertThat(window.isLimited()).isFalse();
+    }
+
+    @Test
+    void refusesNothingInAShortOverload() {
+        runTicks(2 * TICKS_PER_SECOND, CAPACITY_PER_TICK / 4, 0);
+        runTicks(5 * TICKS_PER_SECOND, CAPACITY_PER_TICK / 4, CAPACITY_PER_TICK);
+
+        assertThat(answerCount).isEqualTo(7 * TICKS_PER_SECOND * CAPACITY_PER_TICK / 4);
     }
 
     @Test

@@ -32,7 +32,8 @@ record Deadline(long startNanos, long timeoutNanos) {
      * for a tenth of its timeout, and at least for a second.
      */
     boolean isOverloadWaitExpired(long nowNanos, long overloadStartNanos) {
-        return nowNanos - overloadStartNanos >= timeoutNanos / 2 && nowNanos - startNanos >= Math.max(timeoutNanos / 10, MIN_OVERLOAD_WAIT_NANOS);
+        return nowNanos - overloadStartNanos >= timeoutNanos / 2
+                && nowNanos - startNanos >= Math.max(timeoutNanos / 10, MIN_OVERLOAD_WAIT_NANOS);
     }
 
     /** A later commit has a node timeout beyond this deadline, so the leader could grant a turn that nobody uses. */

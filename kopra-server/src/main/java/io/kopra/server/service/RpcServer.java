@@ -7,9 +7,11 @@ import io.grpc.BindableService;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.client.config.Addresses;
@@ -71,6 +73,7 @@ public final class RpcServer {
                 .addService(requireRole(Role.CLIENT, health.getHealthService().bindService()))
                 .addService(requireRole(
                         Role.CLIENT, ProtoReflectionServiceV1.newInstance().bindService()))
+                .addService(requireRole(Role.CLIENT, createAlphaReflectionService()))
                 .addService(requireRole(Role.ADMIN, services.admin().bindService()))
                 .addService(requireRole(Role.NODE, services.peer().bindService()))
                 .build();
@@ -82,6 +85,11 @@ public final class RpcServer {
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }
+    }
+
+    @SuppressWarnings("deprecation") // Python's reflection client knows only v1alpha.
+    private static ServerServiceDefinition createAlphaReflectionService() {
+        return ProtoReflectionService.newInstance().bindService();
     }
 
     /** Sets what the gRPC health service reports. */

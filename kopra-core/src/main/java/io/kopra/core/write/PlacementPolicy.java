@@ -53,7 +53,7 @@ public final class PlacementPolicy {
             return createPlacement(replica, voters, context.getSite(), chooseFullSites(voters, context.getSite()));
         }
         int promotedSites = choosePromotedSites(replica, voters, current);
-        int readerSites = chooseReaderSites(voters, current);
+        int readerSites = chooseReaderSites(replica, voters, current);
         if (promotedSites == current.getPromotedSites() && readerSites == current.getReaderSites()) {
             return current;
         }
@@ -103,7 +103,7 @@ public final class PlacementPolicy {
                 .setFullSites(fullSites)
                 .setReplicaChangePosition(replica.getLastPosition() + 1);
         return placement
-                .setReaderSites(chooseReaderSites(voters, placement.build()))
+                .setReaderSites(chooseReaderSites(replica, voters, placement.build()))
                 .build();
     }
 
@@ -146,11 +146,37 @@ public final class PlacementPolicy {
                                 || appliedPositions[site] >= Math.max(1, replica.getStablePosition()));
     }
 
-    private int chooseReaderSites(VoterSet voters, Placement placement) {
+    private int chooseReaderSites(Replica replica, VoterSet voters, Placement placement) {
         if (context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {
             return 0;
         }
-        return voters.getLiveSites() & Placements.getRowSites(placement);
+        int readerSites = SiteSets.of(context.getSite());
+        Activity activity = replica.getActivity();
+        int[] readCounts = activity.forwardedReadCounts;
+        if (readCounts != null || (placement.getReaderSites() & ~readerSites) != 0) {
+            int liveSites = SiteSets.remove(voters.getLiveSites(), context.getSite());
+            for (int site = 0; site < voters.getSiteCount(); site++) {
+                if (SiteSets.contains(liveSites, site) && isFrequentReader(replica, placement, site)) {
+                    readerSites |= SiteSets.of(site);
+                }
+            }
+        }
+        return readerSites & Placements.getRowSites(placement);
+    }
+
+    private boolean isFrequentReader(Replica replica, Placement placement, int site) {
+        if (SiteSets.contains(placement.getReaderSites(), site)) {
+            return !isBeforeWindow(getLastLocalReadNanos(replica)[site]);
+        }
+        Activity activity = replica.getActivity();
+        int[] readCounts = activity.forwardedReadCounts;
+        if (readCounts == null
+                || readCounts[site] < READER_THRESHOLD
+                || isBeforeWindow(activity.readWindowStartNanos)) {
+            return false;
+        }
+        noteLocalRead(replica, site);
+        return true;
     }
 
     /** A leader that knows nothing of a reader yet gives it one window to report a read. */

@@ -10,7 +10,7 @@ import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -87,15 +87,9 @@ class RestartScenarioTest {
     /** Drops the lease replies from {@code grantorSites} to A. */
     private Runnable dropGrants(List<Integer> grantorSites) {
         return script.addRule(transmission -> {
-            Frame frame = transmission.getFrame();
             if (grantorSites.contains(transmission.getSender().getSite())
                     && transmission.getReceiver().getSite() == A) {
-                transmission.replaceFrame(frame.toBuilder()
-                        .clearNodeMessages()
-                        .addAllNodeMessages(frame.getNodeMessagesList().stream()
-                                .filter(message -> !message.hasLeaseReply())
-                                .toList())
-                        .build());
+                transmission.dropNodeMessages(NodeMessage.KindCase.LEASE_REPLY);
             }
         });
     }

@@ -10,6 +10,8 @@ public enum FaultKind {
     INTERRUPTED_RECOVERY(ProcessFaults::interruptRecovery),
     CRASH_INSIDE_ITERATION(ProcessFaults::crashInsideIteration),
     CRASH_AFTER_MESSAGE(ProcessFaults::crashAfterMessage),
+    PLANNED_STOP(ProcessFaults::stopAfterResignation),
+    POWER_LOSS_BEFORE_SYNC(ProcessFaults::cutLeaderPowerBeforeSync),
     PAUSE(ProcessFaults::pauseProcesses),
     PAUSE_INSIDE_ITERATION(ProcessFaults::pauseInsideIteration),
     SLOW_WORKERS(ProcessFaults::slowWorkers),

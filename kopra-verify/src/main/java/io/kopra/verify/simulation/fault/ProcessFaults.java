@@ -42,6 +42,31 @@ final class ProcessFaults {
         fault.awaitSender(machine -> fault.addUndoAction(stopMachine(fault, machine)));
     }
 
+    /** A node that resigns never leads again, so one that is still resigning when the fault ends is restarted then. */
+    static void stopAfterResignation(Fault fault) {
+        for (Machine machine : fault.drawVictims()) {
+            fault.addUndoAction(() -> machine.killProcess().run());
+            machine.runOnNode(node -> node.resignLeadership(
+                    () -> fault.scheduleAfter(0, () -> fault.addUndoAction(machine.killProcess()))));
+        }
+    }
+
+    /** Restarts a leader whose last entries are only at the other voters. Half of the time, one of those syncs late. */
+    static void cutLeaderPowerBeforeSync(Fault fault) {
+        fault.awaitSender(GroupMessage.KindCase.ACCEPT, leader -> {
+            Fault unsyncedPeriod = fault.createPart();
+            unsyncedPeriod.addUndoAction(leader.getHardware().hungSync.addHold());
+            if (fault.random.nextBoolean()) {
+                Machine voter = fault.random.drawElement(fault.cluster.getMachines());
+                fault.addUndoAction(voter.getHardware().slowSync.addDelay(fault.drawDurationNanos(0.1, 1)));
+            }
+            fault.scheduleAfter(fault.drawDurationNanos(0.02, 0.3), () -> {
+                leader.cutPower().run();
+                unsyncedPeriod.endFault();
+            });
+        });
+    }
+
     /** Again and again, lets a leader's entries reach only some voters, and then restarts it or cuts it off. */
     static void churnLeaders(Fault fault) {
         fault.extendToEndOfPhase();

@@ -18,6 +18,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
@@ -100,9 +101,13 @@ class MembershipScenarioTest {
         wipeAndRebuild(D);
 
         Runnable reconnectHolders = script.isolateSites(A, C);
+        // A backlog does not precede a grant, so the mark must not depend on it.
+        Runnable deliverBacklogs =
+                script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.BACKLOG_PAGE));
         reconnectReader.run();
         script.runFor(2 * LEASE_NANOS);
         assertThat(script.describeReplica(GROUP_ID, B).getMarkedPosition()).isPositive();
+        deliverBacklogs.run();
         deliverMessages.run();
         assertThat(script.readCount(GROUP_ID, B)).isEqualTo(1);
         reconnectHolders.run();

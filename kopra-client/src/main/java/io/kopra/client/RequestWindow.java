@@ -22,6 +22,9 @@ final class RequestWindow {
     /** A refusal lowers the limit by one, so at equilibrium the node refuses one request for every eight answers. */
     private static final double INCREASE_PER_ANSWER = 0.125;
 
+    /** One burst of refusals, as after a pause or a failover, leaves this fraction of the outstanding requests. */
+    private static final double MIN_FRACTION_PER_TICK = 0.75;
+
     /** After this time without a refusal, each answer raises the limit by one, which doubles it per round trip. */
     private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -41,6 +44,7 @@ final class RequestWindow {
     /** A refused request keeps its slot until the next tick, which bounds the rate of immediate refusals. */
     private int tickRefusalCount;
 
+    private double tickMinLimit;
     private int tickArrivalCount;
     private int tickResumeCount;
 
@@ -75,10 +79,7 @@ final class RequestWindow {
     /** Frees the slot of a copy that ended with {@code step}; {@code isRefusal} if it shows this window's overload. */
     void releaseSlot(RetryState.Step step, boolean isRefusal, long nowNanos) {
         if (isRefusal) {
-            queueStartNanos = isLimited() ? queueStartNanos : nowNanos;
-            limit = Math.max(MIN_LIMIT, Math.min(limit, 2.0 * outstandingCount) - 1);
-            lastRefusalNanos = nowNanos;
-            tickRefusalCount++;
+            lowerLimit(nowNanos);
         } else if (step == RetryState.Step.FINISH && isLimited()) {
             limit += nowNanos - lastRefusalNanos > RECOVERY_NANOS ? 1 : INCREASE_PER_ANSWER;
         }
@@ -118,6 +119,17 @@ final class RequestWindow {
     void removeLimit() {
         limit = Double.POSITIVE_INFINITY;
         resumeOperations();
+    }
+
+    private void lowerLimit(long nowNanos) {
+        if (!isLimited()) {
+            queueStartNanos = nowNanos;
+        }
+        if (tickRefusalCount++ == 0) {
+            tickMinLimit = Math.max(MIN_LIMIT, MIN_FRACTION_PER_TICK * Math.min(limit, outstandingCount));
+        }
+        limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * outstandingCount) - 1);
+        lastRefusalNanos = nowNanos;
     }
 
     private boolean hasFreeSlot() {

@@ -60,6 +60,14 @@ class RequestWindowTest {
     }
 
     @Test
+    void keepsMostOfItsRateAfterOneBurstOfRefusals() {
+        runTicks(1, CAPACITY_PER_TICK, 0);
+        runTicks(1, 0, CAPACITY_PER_TICK);
+
+        assertThat(answerCount).isGreaterThanOrEqualTo(CAPACITY_PER_TICK * 3 / 4);
+    }
+
+    @Test
     void keepsUndecidedCommitUntilItsTimeoutAndRarelyCallsNodeThatRefusesEverything() {
         runTicks(TICKS_PER_SECOND, CAPACITY_PER_TICK, 0);
         refusalCount = 0;

@@ -10,7 +10,10 @@ import io.kopra.bench.ProgressListener.Step;
 import io.kopra.bench.measure.Findings;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
+import io.kopra.api.proto.ErrorCode;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class GroupSweeper {
     /** Of each request. The load saturates the cluster, and its latency does not matter. */
     static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration OVERLOAD_BACKOFF = Duration.ofMillis(500);
 
     /** After this many unreadable groups, the rest are reported without waiting for their timeouts. */
     private static final int MAX_UNREADABLE_GROUPS = 100;
@@ -46,7 +51,7 @@ public final class GroupSweeper {
 
     /** Calls {@code loadGroup} with each index. Throws its first exception; a stop request ends the load early. */
     void loadGroups(int groupCount, IntConsumer loadGroup) throws InterruptedException {
-        loadedCount = runTasks(Step.LOAD, groupCount, isStopRequested, loadGroup);
+        loadedCount = runTasks(Step.LOAD, groupCount, isStopRequested, group -> retryWhileOverloaded(() -> loadGroup.accept(group)));
     }
 
     /** Calls {@code verifyGroup} with each index that was loaded, and records its exceptions as findings. */
@@ -58,13 +63,34 @@ public final class GroupSweeper {
                 return;
             }
             try {
-                verifyGroup.accept(group);
+                retryWhileOverloaded(() -> verifyGroup.accept(group));
             } catch (KopraException exception) {
                 findings.reportUnreadableGroup(formatId.apply(group), exception);
             } catch (RuntimeException exception) {
                 findings.reportViolation(formatId.apply(group), "malformed rows: %s", exception);
             }
         });
+    }
+
+    /**
+     * Repeats {@code action} for up to {@link #TIMEOUT} while it fails with {@code OVERLOADED}, which commits nothing. The
+     * client gives up long before a request's timeout, and a sweep overloads the slowest node.
+     */
+    static void retryWhileOverloaded(Runnable action) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (true) {
+            try {
+                action.run();
+                return;
+            } catch (KopraException | CompletionException exception) {
+                Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
+                if (!(cause instanceof KopraException failure && failure.getCode() == ErrorCode.OVERLOADED)
+                        || System.nanoTime() - deadlineNanos > 0) {
+                    throw exception;
+                }
+                LockSupport.parkNanos(OVERLOAD_BACKOFF.toNanos());
+            }
+        }
     }
 
     /** Applies {@code function} to all current rows of a group. A group that fits in a page costs one request. */

@@ -97,18 +97,22 @@ final class MailWorkload implements Workload {
             for (; loadedCount < messageCount && batch.getMailsCount() < MAX_MESSAGES_PER_IMPORT; loadedCount++) {
                 batch.addMails(Payloads.createMail(random.nextLong()));
             }
-            TransactionResult<Change> result = client.runAction(
-                            groups.formatId(group), Actions.IMPORT_MESSAGES, batch.build())
-                    .join();
-            ledger.raiseValue(
-                    group, POSITION, result.outcome().requireCommitted().position());
-            if (Objects.requireNonNull(result.value()).getSequence() != loadedCount) {
-                throw RunContext.createExistingGroupException(groups.formatId(group));
-            }
+            int expectedSequence = loadedCount;
+            // A retry of the whole mailbox would import the earlier batches twice.
+            GroupSweeper.retryWhileOverloaded(() -> importMessages(client, group, batch.build(), expectedSequence));
         }
         ledger.raiseValue(group, SEQUENCE, messageCount);
         ledger.raiseValue(group, LAST_UID, messageCount);
         ledger.raiseValue(group, DELIVERY_COUNT, messageCount);
+    }
+
+    private void importMessages(MailClient client, int group, MailBatch batch, int expectedSequence) {
+        TransactionResult<Change> result = client.runAction(groups.formatId(group), Actions.IMPORT_MESSAGES, batch)
+                .join();
+        ledger.raiseValue(group, POSITION, result.outcome().requireCommitted().position());
+        if (Objects.requireNonNull(result.value()).getSequence() != expectedSequence) {
+            throw RunContext.createExistingGroupException(groups.formatId(group));
+        }
     }
 
     private void readMailbox(MailClient client, int group) {

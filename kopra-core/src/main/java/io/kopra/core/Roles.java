@@ -208,9 +208,11 @@ final class Roles {
 
     /** Runs the periodic work. It visits only the groups that have work in progress. */
     void runTick() {
-        context.detector().sendHeartbeats();
+        boolean hasSentHeartbeats = context.detector().runTick();
         changeLog.settleAccepts();
-        leases.requestLeases();
+        if (hasSentHeartbeats) {
+            leases.requestLeases();
+        }
         forwarder.expireForwards();
         calls.expireCalls();
         elections.retryElections();

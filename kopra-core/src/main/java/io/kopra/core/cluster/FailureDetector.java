@@ -22,6 +22,7 @@ public final class FailureDetector {
     private final NodeRuntime runtime;
     private final Topology topology;
     private final Messenger messenger;
+    private final HeartbeatSchedule schedule = new HeartbeatSchedule();
     private final BooleanSupplier isWalStalled;
     private final int incarnation;
     private List<VoterSet> voterSets = List.of();
@@ -61,7 +62,8 @@ public final class FailureDetector {
     /** Reports this node as unhealthy from now on, so that other sites lead its groups. It still votes. */
     public void startResignation() {
         isResigning = true;
-        sendHeartbeats();
+        updateSuspicions(runtime.getNowNanos());
+        sendHeartbeats(runtime.getNowNanos());
     }
 
     public boolean isResigning() {
@@ -73,10 +75,24 @@ public final class FailureDetector {
         return voterSets.stream().anyMatch(voters -> SiteSets.countSites(voters.getLiveSites()) > voters.getMajority());
     }
 
-    /** Updates the suspicions and sends a heartbeat to each peer. Called once per tick. */
-    public void sendHeartbeats() {
+    /** Updates the suspicions, and sends a heartbeat to each peer if one is due. Returns whether it was. */
+    public boolean runTick() {
         long nowNanos = runtime.getNowNanos();
         updateSuspicions(nowNanos);
+        boolean hasEveryPeerReplied = isHealthy;
+        for (Peer peer : topology.getPeers()) {
+            hasEveryPeerReplied &= !peer.isSuspected
+                    && nowNanos - peer.lastDirectReplyNanos
+                            <= runtime.intervals().getTickNanos();
+        }
+        boolean isDue = schedule.advanceTick(messenger.getGroupMessageCount(), hasEveryPeerReplied);
+        if (isDue) {
+            sendHeartbeats(nowNanos);
+        }
+        return isDue;
+    }
+
+    private void sendHeartbeats(long nowNanos) {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)

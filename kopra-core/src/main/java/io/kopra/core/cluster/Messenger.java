@@ -55,6 +55,7 @@ public final class Messenger {
     private final List<Channel> queuedChannels = new ArrayList<>();
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
     private final ArrayDeque<GroupMessage> localMessages = new ArrayDeque<>();
+    private long groupMessageCount;
 
     /** {@code headerFactory} returns a frame with the fields that describe the sender. */
     public Messenger(NodeRuntime runtime, Topology topology, Supplier<Frame.Builder> headerFactory) {
@@ -85,6 +86,7 @@ public final class Messenger {
     }
 
     private void enqueueForSites(VoterSet voters, int sites, Lane lane, GroupMessage message, long lingerNanos) {
+        groupMessageCount++;
         for (int rest = sites & voters.getVotingSites(); rest != 0; rest &= rest - 1) {
             int site = Integer.numberOfTrailingZeros(rest);
             if (site == topology.getSite()) {
@@ -94,6 +96,10 @@ public final class Messenger {
                         .addGroupMessages(message);
             }
         }
+    }
+
+    long getGroupMessageCount() {
+        return groupMessageCount;
     }
 
     public void sendToMember(int memberId, Lane lane, NodeMessage message) {

@@ -71,7 +71,7 @@ public final class LeaseHolder {
         return context.runtime().environment().clock().getLeaseNanos();
     }
 
-    /** Called once per tick. */
+    /** Called with each heartbeat. */
     public void requestLeases() {
         for (Peer peer : context.topology().getPeers()) {
             if (context.getNowNanos() >= getGrantor(peer).nextRequestNanos) {

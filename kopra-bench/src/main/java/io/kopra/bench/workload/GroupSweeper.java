@@ -2,6 +2,7 @@ package io.kopra.bench.workload;
 
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
@@ -10,15 +11,14 @@ import io.kopra.bench.ProgressListener.Step;
 import io.kopra.bench.measure.Findings;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
-import io.kopra.api.proto.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -51,7 +51,8 @@ public final class GroupSweeper {
 
     /** Calls {@code loadGroup} with each index. Throws its first exception; a stop request ends the load early. */
     void loadGroups(int groupCount, IntConsumer loadGroup) throws InterruptedException {
-        loadedCount = runTasks(Step.LOAD, groupCount, isStopRequested, group -> retryWhileOverloaded(() -> loadGroup.accept(group)));
+        loadedCount = runTasks(
+                Step.LOAD, groupCount, isStopRequested, group -> retryWhileOverloaded(() -> loadGroup.accept(group)));
     }
 
     /** Calls {@code verifyGroup} with each index that was loaded, and records its exceptions as findings. */

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * Tuning of one client.
  *
- * @param batchInterval under load, the time between two writes to one node; an idle connection does not wait
+ * @param batchInterval under load, the time between two writes to a site's only node. It grows with the square root
+ *     of the site's node count, to three times as long. An idle connection does not wait.
  * @param maxInFlightRequests past this many unfinished reads and commits, a new one fails with {@code OVERLOADED}
  * @param maxInFlightBytes the same limit for the sum of their encoded sizes
  */

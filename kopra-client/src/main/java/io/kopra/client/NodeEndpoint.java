@@ -2,6 +2,7 @@ package io.kopra.client;
 
 import io.grpc.Channel;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private final String address;
     private final ChannelFactory channels;
-    private final ClientOptions options;
+    private final LongSupplier flushIntervalNanos;
     private final Listener listener;
     private @Nullable BatchStream mainStream;
     private @Nullable BatchStream bulkStream;
@@ -44,10 +45,10 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
 
-    NodeEndpoint(String address, ChannelFactory channels, ClientOptions options, Listener listener) {
+    NodeEndpoint(String address, ChannelFactory channels, LongSupplier flushIntervalNanos, Listener listener) {
         this.address = address;
         this.channels = channels;
-        this.options = options;
+        this.flushIntervalNanos = flushIntervalNanos;
         this.listener = listener;
     }
 
@@ -153,7 +154,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     }
 
     private BatchStream openStream() {
-        FlushPacer pacer = new FlushPacer(options.batchInterval().toNanos(), System.nanoTime());
+        FlushPacer pacer = new FlushPacer(flushIntervalNanos, System.nanoTime());
         return new BatchStream(
                 channels.describeNode(address), channels.createChannel(address), channels.getEventLoop(), pacer, this);
     }

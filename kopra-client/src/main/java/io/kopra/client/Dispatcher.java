@@ -50,7 +50,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
         ChannelFactory channelFactory = new ChannelFactory(config, "kopra-client-" + config.site(), 1);
         channels = channelFactory;
         eventLoop = channelFactory.getEventLoop();
-        router = new Router(config, address -> new NodeEndpoint(address, channelFactory, this::computeFlushIntervalNanos, this));
+        router = new Router(
+                config, address -> new NodeEndpoint(address, channelFactory, this::computeFlushIntervalNanos, this));
         // The remaining quarter of the limit stays available to other groups.
         int maxHeldCount = options.maxInFlightRequests() - options.maxInFlightRequests() / 4;
         throttle = new CommitThrottle(eventLoop, maxHeldCount, this::routeOperation, this::finishOperation);

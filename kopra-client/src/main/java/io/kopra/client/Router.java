@@ -86,7 +86,12 @@ final class Router {
         }
         shardMap = newMap;
         routesByShard = routes;
-        siteNodeCount = (int) Math.max(1, routes.stream().flatMap(route -> route.localEndpoints.stream()).distinct().count());
+        siteNodeCount = (int) Math.max(
+                1,
+                routes.stream()
+                        .flatMap(route -> route.localEndpoints.stream())
+                        .distinct()
+                        .count());
     }
 
     private void addEndpoint(Route route, String nodeSite, String address) {

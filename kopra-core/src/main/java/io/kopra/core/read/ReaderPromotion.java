@@ -59,9 +59,9 @@ public final class ReaderPromotion {
                 || context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {
             return;
         }
-        // A successor waits for a second read, because most groups are not read again during an outage.
-        if (leaderChoice.canTakeBack(replica, voters)
-                || (leaderSite == context.getSite() && ++replica.getActivity().quorumReadCount > 1)) {
+        // An election costs several times a forwarded read, and most groups are not read again soon.
+        if (++replica.getActivity().nonLocalReadCount > 1
+                && (leaderSite == context.getSite() || leaderChoice.canTakeBack(replica, voters))) {
             refreshPlacement(replica);
         }
     }

@@ -27,8 +27,8 @@ public final class Activity {
     /** This replica has served a local read since it last told the leader so. */
     public boolean hasServedRead;
 
-    /** The reads that have needed a majority here. */
-    public int quorumReadCount;
+    /** The current reads that this replica has forwarded, or has needed a majority for. */
+    public int nonLocalReadCount;
 
     /** By site, the reads forwarded to this leader since {@link #readWindowStartNanos}. */
     public int @Nullable [] forwardedReadCounts;

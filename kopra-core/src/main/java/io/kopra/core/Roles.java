@@ -88,7 +88,7 @@ final class Roles {
         retention = new Retention(context);
         learner = new Learner(context, retention);
         acceptor = new Acceptor(context, changeLog, grantor, retention, learner);
-        replicator = new Replicator(context, acceptor, retention);
+        replicator = new Replicator(context, acceptor, retention, learner, grantor);
         elections = new Elections(context, replicator, leases);
         LeaderChoice leaderChoice = new LeaderChoice(context, leases);
 

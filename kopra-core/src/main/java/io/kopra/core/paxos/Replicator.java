@@ -4,6 +4,7 @@ import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.Audience;
+import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Accept;
 import io.kopra.core.proto.Accepted;
@@ -59,14 +60,19 @@ public final class Replicator {
     private final NodeContext context;
     private final Acceptor acceptor;
     private final Retention retention;
+    private final Learner learner;
+    private final LeaseGrantor grantor;
     private final WriteWindow window;
     private final WitnessSkipping skipping;
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
-    public Replicator(NodeContext context, Acceptor acceptor, Retention retention) {
+    public Replicator(
+            NodeContext context, Acceptor acceptor, Retention retention, Learner learner, LeaseGrantor grantor) {
         this.context = context;
         this.acceptor = acceptor;
         this.retention = retention;
+        this.learner = learner;
+        this.grantor = grantor;
         window = new WriteWindow(context.getIntervals());
         skipping = new WitnessSkipping(context);
     }
@@ -113,8 +119,33 @@ public final class Replicator {
                 entries,
                 new Audience(readerSites, replication.skippedSites));
         replication.tailBytes += countBytes(entries);
-        sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites, firstPosition);
+        int laggingSites = isIdle ? findLaggingSites(replica) : 0;
+        sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites & ~laggingSites, firstPosition);
+        for (int sites = laggingSites; sites != 0; sites &= sites - 1) {
+            sendRetainedLog(replica, replication, Integer.numberOfTrailingZeros(sites));
+        }
         scheduleHedge(replica, replication);
+    }
+
+    /** Returns the full sites that are catching up, if the group retains entries that they probably lack. */
+    private int findLaggingSites(Replica replica) {
+        if (replica.getStablePosition() == replica.getCommitPosition()) {
+            return 0;
+        }
+        VoterSet voters = context.getVoters(replica);
+        return Placements.getRowSites(replica.getState().getPlacement())
+                & voters.getLiveSites()
+                & ~grantor.findInformedSites(voters);
+    }
+
+    /** Sends the retained entries and then the tail, which saves the round trip in which {@code site} would ask. */
+    private void sendRetainedLog(Replica replica, Replication replication, int site) {
+        learner.sendCommittedEntries(replica, site, replica.getStablePosition(), false, lane -> {
+            if (replication.equals(findReplication(replica))) {
+                replication.lane = lane == Lane.BULK ? lane : replication.lane;
+                sendAccept(replica, replication, SiteSets.of(site), replica.getCommitPosition() + 1);
+            }
+        });
     }
 
     /** Arranges to include the witnesses if the full sites are slow to accept the present tail. */

@@ -14,6 +14,7 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
+import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.cluster.LinkRule;
@@ -135,6 +136,29 @@ class OutageScenarioTest {
         assertThat(status.getPeersList()).allMatch(PeerStatus::getHasGrant);
         assertThat(status.getLaggingGroupCount()).isPositive();
         script.makeReader(GROUP_ID, C);
+        releaseBacklog.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void writeToAGroupThatTheReturningSiteLacksNeedsNoFetch() {
+        Runnable heal = script.isolateSites(C);
+        script.commitWrites(A, List.of(GROUP_ID), 3);
+        script.runFor(2 * LEASE_NANOS);
+        // Either message would start a repair before the write.
+        Runnable releaseBacklog = script.addRule(transmission -> {
+            transmission.dropNodeMessages(NodeMessage.KindCase.BACKLOG_PAGE);
+            transmission.dropGroupMessages(GroupMessage::hasAppliedQuery);
+        });
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+        script.sentMessages.clear();
+        long position = script.commitWrite(A);
+        script.runFor(ROUND_TRIP_NANOS);
+        assertThat(script.getCounter(C, "fetches")).isZero();
+        assertThat(script.sentMessages)
+                .anyMatch(sent ->
+                        sent.senderSite() == C && sent.message().getAccepted().getPosition() == position);
         releaseBacklog.run();
         script.auditCluster();
     }

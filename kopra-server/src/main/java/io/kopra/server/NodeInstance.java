@@ -70,7 +70,7 @@ final class NodeInstance {
         this.resources = resources;
         this.failureHandler = failureHandler;
         monitor = resources.getMonitor();
-        loop = new EventLoop(resources.getIoThreads().provideLoopThread(), config.protocol().iterationInterval(), failureHandler);
+        loop = new EventLoop(config.protocol().iterationInterval(), failureHandler);
         NodeTls tls = resources.getTls();
         PeerDialer dialer = new PeerDialer(
                 tls == null ? null : tls.getClientContext(), config.network().dialAddresses());

@@ -59,7 +59,7 @@ public final class StubServer implements AutoCloseable {
 
     public StubServer(String address, SslContext sslContext) throws IOException {
         this.address = address;
-        loop = new EventLoop(new io.kopra.server.loop.DedicatedLoopThread(), Duration.ofMillis(1), failures::add);
+        loop = new EventLoop(Duration.ofMillis(1), failures::add);
         requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
         ShardMap shardMap = ShardMap.newBuilder().setVersion(SHARD_MAP_VERSION).build();
         kopraService = new KopraService(loop, requests, () -> shardMap);

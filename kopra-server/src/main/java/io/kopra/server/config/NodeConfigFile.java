@@ -57,7 +57,7 @@ final class NodeConfigFile {
                 .ifPresent(mib -> builder.setStorageMemoryBytes(mib << MIB_SHIFT));
         findLong(root, "disk_reserve_mib", 0, MAX_MIB).ifPresent(mib -> builder.setDiskReserveBytes(mib << MIB_SHIFT));
         root.findChild("direct_io").map(YamlNode::asBoolean).ifPresent(builder::setUsesDirectIo);
-        findLong(root, "io_thread_count", 0, 64).map(Long::intValue).ifPresent(builder::setIoThreadCount);
+        findLong(root, "io_thread_count", 1, 64).map(Long::intValue).ifPresent(builder::setIoThreadCount);
         findLong(root, "iteration_interval_micros", 0, 20_000)
                 .ifPresent(micros -> builder.setIterationInterval(Duration.of(micros, ChronoUnit.MICROS)));
         root.findChild("read_policy").map(NodeConfigFile::parseReadPolicy).ifPresent(builder::setReadPolicy);

@@ -7,9 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -41,15 +38,9 @@ public final class EventLoop {
     private final long intervalNanos;
     private final Pacer pacer;
     private final WorkerPool workers;
-    private final LoopThread loopThread;
-    private final Thread.UncaughtExceptionHandler exceptionHandler;
-    private final CountDownLatch ended = new CountDownLatch(1);
-
-    /** Null until the first iteration. */
-    private volatile @Nullable Thread thread;
+    private final Thread thread;
 
     private LongSupplier finishIteration = () -> Long.MAX_VALUE;
-    private volatile boolean isStarted;
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
@@ -58,22 +49,24 @@ public final class EventLoop {
      * @param iterationInterval the time between iterations under load; zero turns pacing off
      * @param failureHandler receives whatever an event or a job throws. The loop runs nothing after that.
      */
-    public EventLoop(LoopThread loopThread, Duration iterationInterval, Consumer<Throwable> failureHandler) {
-        this.loopThread = loopThread;
-        exceptionHandler = (_, failure) -> {
+    public EventLoop(Duration iterationInterval, Consumer<Throwable> failureHandler) {
+        Thread.UncaughtExceptionHandler exceptionHandler = (_, failure) -> {
             requestStop();
             failureHandler.accept(failure);
         };
         intervalNanos = iterationInterval.toNanos();
         pacer = new Pacer(intervalNanos);
         workers = new WorkerPool(this::signalJobsFinished, exceptionHandler);
+        thread = Thread.ofPlatform()
+                .name("kopra-loop")
+                .uncaughtExceptionHandler(exceptionHandler)
+                .unstarted(this::runIterations);
     }
 
     /** Starts the thread. {@code finishIteration} ends each iteration, and returns the time of the next due work. */
     public void start(LongSupplier finishIteration) {
         this.finishIteration = finishIteration;
-        loopThread.startIterations(this::runUntilStopped);
-        isStarted = true;
+        thread.start();
     }
 
     public Workers getWorkers() {
@@ -84,7 +77,7 @@ public final class EventLoop {
     @SuppressWarnings("EnumOrdinal") // The list is built from Priority.values().
     public void submitEvent(Priority priority, Runnable event) {
         queues.get(priority.ordinal()).add(event);
-        wakeIdleThread();
+        wakeThreadIf(Wakers.ALL);
     }
 
     /** Runs {@code task} at the end of this iteration, so that other threads are woken once. Called on the loop. */
@@ -109,26 +102,13 @@ public final class EventLoop {
     public void requestStop() {
         isStopped = true;
         LockSupport.unpark(thread);
-        wakeIdleThread();
     }
 
     /** Stops the loop and the workers. Returns false if one of their threads is still running after a timeout. */
     public boolean stop() throws InterruptedException {
         requestStop();
-        boolean hasLoopEnded = !isStarted || ended.await(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        boolean hasLoopEnded = thread.getState() == Thread.State.NEW || thread.join(STOP_TIMEOUT);
         return hasLoopEnded && workers.stop();
-    }
-
-    private void runUntilStopped() {
-        thread = Thread.currentThread();
-        try {
-            runIterations();
-        } catch (Throwable failure) {
-            exceptionHandler.uncaughtException(Thread.currentThread(), failure);
-        } finally {
-            wakers.set(Wakers.NONE);
-            ended.countDown();
-        }
     }
 
     private void runIterations() {
@@ -136,7 +116,6 @@ public final class EventLoop {
         while (true) {
             long startNanos = getNanos();
             workers.startRound();
-            loopThread.readSockets();
             int eventCount = runEvents(startNanos + MAX_EVENT_NANOS);
             awaitJobs(startNanos + intervalNanos / 2);
             if (isStopped) {
@@ -149,12 +128,11 @@ public final class EventLoop {
             for (Runnable task; (task = flushTasks.poll()) != null; ) {
                 task.run();
             }
-            workers.dispatchJobs(getNanos());
-            loopThread.writeSockets();
             iterationCount = Math.incrementExact(iterationCount);
             if (wasDelayed) {
                 pacer.recordDelay(eventCount);
             }
+            workers.dispatchJobs(getNanos());
             wasDelayed = delayUntil(pacer.recordIteration(startNanos));
             awaitWork(dueNanos);
         }
@@ -221,11 +199,12 @@ public final class EventLoop {
             long nowNanos = getNanos();
             // Read before the callbacks: a worker adds one job's callback before it takes the next job.
             boolean hasQueuedJobs = workers.dispatchJobs(nowNanos);
-            if (isStopped || nowNanos >= dueNanos || workers.hasCallbacks() || hasEvents()) {
+            if (nowNanos >= dueNanos || workers.hasCallbacks() || hasEvents()) {
                 break;
             }
             long timeoutNanos = dueNanos - nowNanos;
-            loopThread.awaitWakeUp(hasQueuedJobs ? Math.min(timeoutNanos, WorkerPool.BLOCKED_NANOS) : timeoutNanos);
+            LockSupport.parkNanos(
+                    this, hasQueuedJobs ? Math.min(timeoutNanos, WorkerPool.BLOCKED_NANOS) : timeoutNanos);
         }
         wakers.set(Wakers.NONE);
     }
@@ -240,20 +219,14 @@ public final class EventLoop {
     }
 
     private void signalJobsFinished() {
-        if (claimWakeUp(Wakers.WORKERS)) {
+        wakeThreadIf(Wakers.WORKERS);
+        wakeThreadIf(Wakers.ALL);
+    }
+
+    private void wakeThreadIf(Wakers expectedWakers) {
+        if (wakers.get() == expectedWakers && wakers.compareAndSet(expectedWakers, Wakers.NONE)) {
             LockSupport.unpark(thread);
         }
-        wakeIdleThread();
-    }
-
-    private void wakeIdleThread() {
-        if (claimWakeUp(Wakers.ALL)) {
-            loopThread.wakeUp();
-        }
-    }
-
-    private boolean claimWakeUp(Wakers expectedWakers) {
-        return wakers.get() == expectedWakers && wakers.compareAndSet(expectedWakers, Wakers.NONE);
     }
 
     private static long getNanos() {

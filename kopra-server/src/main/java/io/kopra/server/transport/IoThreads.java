@@ -1,8 +1,5 @@
 package io.kopra.server.transport;
 
-import io.kopra.server.loop.DedicatedLoopThread;
-import io.kopra.server.loop.LoopThread;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -15,19 +12,11 @@ import java.util.concurrent.TimeUnit;
 public final class IoThreads implements AutoCloseable {
     private static final int STOP_TIMEOUT_SECONDS = 5;
 
-    private final @Nullable SharedLoopThread sharedThread;
     private final EventLoopGroup group;
 
-    /** With a {@code threadCount} of 0, the event loop's thread does the I/O. */
     public IoThreads(int threadCount) {
-        sharedThread = threadCount == 0 ? new SharedLoopThread() : null;
-        group = sharedThread != null ? sharedThread.getGroup() : new MultiThreadIoEventLoopGroup(
+        group = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("kopra-io", true), EpollIoHandler.newFactory());
-    }
-
-    /** Returns the thread for a new event loop. The previous one must have ended. */
-    public LoopThread provideLoopThread() {
-        return sharedThread != null ? sharedThread : new DedicatedLoopThread();
     }
 
     public EventLoopGroup getGroup() {

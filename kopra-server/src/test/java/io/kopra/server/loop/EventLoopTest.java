@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class EventLoopTest {
     private final BlockingQueue<Object> results = new LinkedBlockingQueue<>();
-    private EventLoop loop = new EventLoop(new io.kopra.server.loop.DedicatedLoopThread(), Duration.ofMillis(1), results::add);
+    private EventLoop loop = new EventLoop(Duration.ofMillis(1), results::add);
 
     @AfterEach
     void stopLoop() throws InterruptedException {
@@ -64,7 +64,7 @@ class EventLoopTest {
 
     @Test
     void losesNoWakeUpInAChainOfEventsAndJobs() throws Exception {
-        loop = new EventLoop(new io.kopra.server.loop.DedicatedLoopThread(), Duration.ZERO, results::add);
+        loop = new EventLoop(Duration.ZERO, results::add);
         startLoop();
 
         for (int index = 0; index < 5_000; index++) {
@@ -76,7 +76,7 @@ class EventLoopTest {
 
     @Test
     void limitsTheIterationRateUnderLoad() throws Exception {
-        loop = new EventLoop(new io.kopra.server.loop.DedicatedLoopThread(), Duration.ofMillis(20), results::add);
+        loop = new EventLoop(Duration.ofMillis(20), results::add);
         AtomicLong eventCount = new AtomicLong();
         startLoop();
 
@@ -92,7 +92,7 @@ class EventLoopTest {
 
     @Test
     void finishesChainedJobsInTheIterationThatSubmittedThem() throws Exception {
-        loop = new EventLoop(new io.kopra.server.loop.DedicatedLoopThread(), Duration.ofSeconds(60), results::add);
+        loop = new EventLoop(Duration.ofSeconds(60), results::add);
         loop.submitEvent(
                 Priority.CLIENT,
                 () -> loop.getWorkers()

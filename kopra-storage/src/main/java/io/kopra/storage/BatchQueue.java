@@ -9,7 +9,7 @@ import java.util.function.ToLongFunction;
 /** Passes batches to one consumer thread, which takes them in runs. The submitter bounds the bytes in flight. */
 final class BatchQueue {
     /** A run ends with the batch that takes it past this size. */
-    private static final long MAX_RUN_BYTES = 4 << 20;
+    static final long MAX_RUN_BYTES = 4 << 20;
 
     record Submission(StorageBatch batch, Runnable onSynced, Runnable onWritten) {}
 

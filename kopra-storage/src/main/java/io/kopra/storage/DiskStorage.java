@@ -15,6 +15,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -88,8 +90,8 @@ public final class DiskStorage implements Storage, Closeable {
 
     @Override
     public long replayWal(BatchReplayer replayer) {
-        try {
-            long lastSequence = engine.replayWal(replayer);
+        try (ExecutorService applyExecutor = Executors.newSingleThreadExecutor()) {
+            long lastSequence = engine.replayWal(replayer, applyExecutor);
             pipeline.startThreads();
             reclamationThread.start();
             return lastSequence;

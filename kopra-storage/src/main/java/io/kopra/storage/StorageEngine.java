@@ -13,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * The logic between the WAL and the store, as blocking steps without threads. After {@link #replayWal}, three callers
@@ -51,20 +52,22 @@ public final class StorageEngine implements Closeable {
     }
 
     /**
-     * Implements {@link io.kopra.core.environment.Storage#replayWal}. The writes of each batch are applied before the
-     * next batch is replayed. This step cannot be repeated.
+     * Implements {@link io.kopra.core.environment.Storage#replayWal}. This step cannot be repeated.
      *
+     * @param applyExecutor writes to the store; after an exception, it must finish before the store is closed
      * @throws DataDamageException if a synced batch is corrupt or missing, possibly after some have been replayed
      */
-    public long replayWal(BatchReplayer replayer) throws IOException {
+    public long replayWal(BatchReplayer replayer, Executor applyExecutor) throws IOException {
         StoreProgress start = appliedProgress;
+        ReplayWriter writer = new ReplayWriter(store, applyExecutor);
         long lastSequence = wal.recoverBatches(start.redoSequence(), start.appliedSequence(), (sequence, records) -> {
             List<StoreWrite> writes = replayer.replayBatch(sequence, records);
             if (!writes.isEmpty()) {
-                store.applyWrites(
+                writer.addWrites(
                         writes, new StoreProgress(Math.max(sequence, start.appliedSequence()), start.redoSequence()));
             }
         });
+        writer.flushWrites();
         appendedSequence = lastSequence;
         syncedSequence = lastSequence;
         appliedProgress = new StoreProgress(lastSequence, start.redoSequence());

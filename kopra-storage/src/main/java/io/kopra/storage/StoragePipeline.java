@@ -40,7 +40,8 @@ final class StoragePipeline {
     private final Executor loopExecutor;
     private final Consumer<Throwable> fatalErrorHandler;
     private final BatchQueue syncQueue = new BatchQueue(batch -> batch.records().getSerializedSize(), 0);
-    private final BatchQueue applyQueue = new BatchQueue(StoragePipeline::measureWriteBytes, APPLY_LINGER.toNanos());
+    private final BatchQueue applyQueue =
+            new BatchQueue(batch -> StoreWrite.measureBytes(batch.writes()), APPLY_LINGER.toNanos());
     private final Thread syncThread = createThread("kopra-wal-sync", this::syncBatches);
     private final Thread applyThread = createThread("kopra-store-apply", this::applyBatches);
     private final Thread maintenanceThread = createThread("kopra-storage-maintenance", this::runMaintenance);
@@ -199,20 +200,5 @@ final class StoragePipeline {
 
     private static List<StorageBatch> extractBatches(List<Submission> run) {
         return run.stream().map(Submission::batch).toList();
-    }
-
-    private static long measureWriteBytes(StorageBatch batch) {
-        long sizeBytes = 0;
-        for (StoreWrite write : batch.writes()) {
-            sizeBytes += switch (write) {
-                case StoreWrite.Put put -> put.key().size() + put.value().size();
-                case StoreWrite.Delete delete -> delete.key().size();
-                case StoreWrite.DeleteRange range ->
-                    range.start().size() + range.end().size();
-                case StoreWrite.ApplyEffects apply ->
-                    apply.keyPrefix().size() + apply.effects().size();
-            };
-        }
-        return sizeBytes;
     }
 }

@@ -68,7 +68,7 @@ class StorageEngineCrashTest {
 
         private void runUntilFailure() throws IOException {
             StorageEngine engine = StorageEngine.open(directory, store, SETTINGS, random.nextLong());
-            checkRecovery(engine.replayWal(TestBatches::replayBatch));
+            checkRecovery(engine.replayWal(TestBatches::replayBatch, Runnable::run));
             long redoSequence = store.readFlushedProgress().redoSequence();
             List<StorageBatch> unappliedBatches = new ArrayList<>();
             while (true) {

@@ -76,7 +76,7 @@ class StoragePipelineTest {
 
     private StorageEngine createPipeline(RecordingStore store) throws IOException {
         StorageEngine engine = StorageEngine.open(directory, store, WalSettings.DEFAULT, 1);
-        engine.replayWal(TestBatches::replayBatch);
+        engine.replayWal(TestBatches::replayBatch, Runnable::run);
         pipeline = new StoragePipeline(
                 engine, new DiskSpaceMonitor(() -> 0, 0), Runnable::run, failure -> events.add(failure.getMessage()));
         return engine;

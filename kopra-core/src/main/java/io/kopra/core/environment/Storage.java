@@ -8,7 +8,10 @@ import java.util.List;
  * as synced, and the store holds the writes of some prefix of those batches. A failed write or sync stops the process.
  */
 public interface Storage {
-    /** Turns a WAL batch into the store writes that redo it. */
+    /**
+     * Turns a WAL batch into the store writes that redo it. A snapshot that it takes has the range deletes of every
+     * earlier batch, but may lack the other writes of the latest ones.
+     */
     interface BatchReplayer {
         List<StoreWrite> replayBatch(long sequence, WalBatch records);
     }

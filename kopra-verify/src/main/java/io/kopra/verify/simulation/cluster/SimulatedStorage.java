@@ -44,10 +44,12 @@ final class SimulatedStorage implements Storage {
         try {
             // A batch that was never reported as synced is durable only if this recovery completes.
             SortedMap<Long, WalBatch> replayedBatches = new TreeMap<>();
-            long lastSequence = engine.replayWal((sequence, records) -> {
-                replayedBatches.put(sequence, records);
-                return replayer.replayBatch(sequence, records);
-            });
+            long lastSequence = engine.replayWal(
+                    (sequence, records) -> {
+                        replayedBatches.put(sequence, records);
+                        return replayer.replayBatch(sequence, records);
+                    },
+                    Runnable::run);
             replayedBatches.forEach(machine.getData()::recordDurableBatch);
             machine.getData().checkRecoveredSequence(lastSequence);
             return lastSequence;

@@ -115,8 +115,8 @@ public final class StorageEngine implements Closeable {
                 wal.releaseSegments(flushed.redoSequence());
                 if (wal.computeLiveBytes() > maxWalBytes
                         && wal.canReleaseSegments(applied.redoSequence())
-                        && flushed.appliedSequence() >= flushTargetSequence) {
-                    store.requestFlush();
+                        && flushed.appliedSequence() >= flushTargetSequence
+                        && store.requestFlush()) {
                     flushTargetSequence = applied.appliedSequence();
                 }
             }

@@ -35,8 +35,9 @@ class RecordingStore implements OrderedStore {
     }
 
     @Override
-    public synchronized void requestFlush() {
+    public synchronized boolean requestFlush() {
         isFlushRequested = true;
+        return true;
     }
 
     @Override

@@ -16,8 +16,12 @@ public interface OrderedStore {
     /** Returns the progress of the last flushed write, or {@link StoreProgress#EMPTY}. */
     StoreProgress readFlushedProgress() throws IOException;
 
-    /** Starts to make all applied writes durable. {@link #readFlushedProgress} shows when they are. */
-    void requestFlush() throws IOException;
+    /**
+     * Starts to make all applied writes durable. {@link #readFlushedProgress} shows when they are.
+     *
+     * @return false if nothing was started, because the store is stalled behind earlier flushes
+     */
+    boolean requestFlush() throws IOException;
 
     /** Returns a view of all applied writes. */
     StoreSnapshot acquireSnapshot();

@@ -15,6 +15,11 @@ final class RocksFailures {
         return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.Incomplete;
     }
 
+    /** Returns whether a flush was refused because writes are stopped. */
+    static boolean isRetryable(RocksDBException failure) {
+        return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.TryAgain;
+    }
+
     static boolean isOutOfSpace(RocksDBException failure) {
         // The Java binding has no subcode for a compaction that RocksDB refuses for lack of space.
         return (failure.getStatus() != null && failure.getStatus().getSubCode() == Status.SubCode.NoSpace)

@@ -33,6 +33,9 @@ final class RocksOptions implements AutoCloseable {
 
     private static final long MAX_MEMTABLE_BYTES = 256L << 20;
 
+    /** Flushes are atomic, so writes stop at the lowest such limit of any column family. */
+    private static final int MAX_MEMTABLE_COUNT = 3;
+
     /** Values of this size go to blob files, which compaction does not rewrite. */
     private static final int MIN_BLOB_BYTES = 512;
 
@@ -74,7 +77,9 @@ final class RocksOptions implements AutoCloseable {
         List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
         descriptors.add(new ColumnFamilyDescriptor(
                 RocksDB.DEFAULT_COLUMN_FAMILY,
-                registerResource(new ColumnFamilyOptions()).setTableFormatConfig(createTableFormat())));
+                registerResource(new ColumnFamilyOptions())
+                        .setTableFormatConfig(createTableFormat())
+                        .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)));
         for (Table table : Table.values()) {
             descriptors.add(new ColumnFamilyDescriptor(
                     table.name().toLowerCase(Locale.ROOT).getBytes(US_ASCII), createTableOptions(table)));
@@ -104,7 +109,7 @@ final class RocksOptions implements AutoCloseable {
         };
         options.setTableFormatConfig(createTableFormat())
                 .setWriteBufferSize(memtableBytes)
-                .setMaxWriteBufferNumber(3)
+                .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(!hasPrefixFilter(table))
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)

@@ -168,11 +168,15 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
     }
 
     @Override
-    public void requestFlush() throws IOException {
+    public boolean requestFlush() throws IOException {
         try (FlushOptions flushOptions =
                 new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             database.flush(flushOptions, columnFamilies);
+            return true;
         } catch (RocksDBException e) {
+            if (RocksFailures.isRetryable(e)) {
+                return false;
+            }
             throw RocksFailures.translateFailure(e);
         }
     }
@@ -193,7 +197,7 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         try {
             reclaimer.reclaimSpace(isDiskFull);
         } catch (RocksDBException e) {
-            if (!RocksFailures.isIncomplete(e) && !RocksFailures.isOutOfSpace(e)) {
+            if (!RocksFailures.isIncomplete(e) && !RocksFailures.isRetryable(e) && !RocksFailures.isOutOfSpace(e)) {
                 throw RocksFailures.translateFailure(e);
             }
         }

@@ -53,6 +53,20 @@ class RocksStoreTest {
         store.close();
     }
 
+    @Test
+    void refusesFlushWithoutFailingWhileWritesAreStopped() throws IOException {
+        // Each round adds an immutable memtable, faster than the store can sync them, until writes stop.
+        ByteString key = ByteString.copyFromUtf8("key");
+        do {
+            applyWrites(List.of(new StoreWrite.Put(Table.ROWS, key, key)));
+            store.requestFlush();
+        } while (store.requestFlush());
+
+        applyWrites(List.of(new StoreWrite.Delete(Table.ROWS, key)));
+        flushStore();
+        assertThat(store.readFlushedProgress().appliedSequence()).isEqualTo(sequence);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void matchesSortedMapUnderRandomWrites(long seed) throws IOException {
@@ -200,7 +214,9 @@ class RocksStoreTest {
     }
 
     private void flushStore() throws IOException {
-        store.requestFlush();
+        while (!store.requestFlush()) {
+            Thread.onSpinWait();
+        }
         while (store.readFlushedProgress().appliedSequence() < sequence) {
             Thread.onSpinWait();
         }

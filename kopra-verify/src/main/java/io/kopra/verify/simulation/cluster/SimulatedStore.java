@@ -102,8 +102,9 @@ public final class SimulatedStore implements OrderedStore {
     }
 
     @Override
-    public void requestFlush() {
+    public boolean requestFlush() {
         requestedFlushIndex = versions.size() - 1;
+        return true;
     }
 
     @Override

@@ -33,8 +33,21 @@ not depend on the interval; G1 missed the goal, shrank the young generation, and
 
 G1 paused for about 16 ms every 2.5 s. A commit needs three nodes and has 25 ms of slack, so those pauses alone use up the 1%.
 I expected ZGC to cost 10%, for its barriers and uncompressed pointers; it costs 3%. I made ZGC the default everywhere,
-then took that back when a first comparison on two-core virtual machines favoured G1; a later one was a tie (scale.md). ZGC is the default from
+then took that back when a first comparison on two-core virtual machines favoured G1; a later one was a tie (scale.md). ZGC became the default from
 four processors up.
+
+That was wrong too. The comparison was made at a rate that left the event loop idle half of the time. ZGC's heap is shared
+memory, which gets no huge pages under Linux's default settings, and its event loop costs 25% more. At higher rates that
+thread is the limit (commit 56c7147, 25 s after a warm-up of 30 s, in rotation):
+
+| Collector | `mail-write` at 40,000 a second: per core-second, in budget | `mail` at 130,000 a second |
+|---|---|---|
+| ZGC | 4,050, 63.7%; 4,133, 50.4% | 11,744, 95.6% |
+| Shenandoah, huge pages | 4,219, 90.9%; 4,632, 96.2% | 11,937, 98.2% |
+| **G1, huge pages, fixed young generation** | 4,588, 97.1%; 4,683, 91.6% | 12,093, 99.15% |
+
+G1 is the default everywhere. The parallel collector's loop was 7% cheaper than G1's, but its full collections stop
+the process for as long as the heap is large, and a lease lasts 2 s.
 
 ## All five voters or the nearest majority
 
@@ -53,31 +66,82 @@ My first idea was to report the skipped witnesses as holding the entry. That wou
 change list, including one that removed such a site as a reader and that it had missed: a stale read. Each accept carries
 its own list of skipped sites instead.
 
+## The second pass: twins
+
+Alternating runs on a shared machine differed by 15%, which hides any single change. But sites a and b carry the same load, and
+so do d and e. Starting a and e from one build and b and d from another compares them in the same seconds, under the same
+neighbours. Unchanged threads then agree within 1 to 2%. The figures below are the two pairs of one such run: CPU from
+`/proc`, without the JIT compiler, on 12 shared vCPUs, `mail-write` at 20,000 a second unless noted.
+
+| Change | CPU | Kept |
+|---|---|---|
+| Row cache and short jobs (row-cache.md) | -10%, -12%; `mail` -6%, -4% | Yes |
+| Huge pages for all native memory. `glibc.malloc.hugetlb=1` alone covered 29% of it, because an arena grows in small steps; with `top_pad`, 91% | Applying thread -12%, gets -13% (two separate runs, not twins) | Yes |
+| The store is written every 64 ms, not 15, so that sorted keys lie closer in the skip list | Applying thread -17% at 100 ms (two separate runs) | Yes |
+| Memtable inserts start from the previous key; no whole-key memtable filter for rows | Applying thread -16%, -13%; in all -2%, -1% | Yes |
+| A voter that is nearer than the leader's majority delays its sync by a third of its slack | `mail`: WAL thread -23%, -38%; in all -2%, -2% | Yes |
+| Live frames encoded and decoded on the event loop (ad90144, removed since) | Loop +10%, +6%; I/O thread -12%, -11%; in all nothing | No |
+| A pass over each frame that prefetches its replicas | -1%, +1% | No |
+| Allocation prefetched twice as far ahead | +2%, 0% | No |
+| Netty without bounds checks or its recycler | +1%, 0% | No |
+| Less inlining | +6%, +3%, and half of the compiler's time | No |
+| Rows merged at 7 sorted runs, not 4 (240 s) | Compaction -14%, -59%; in all -1%, -4% | See "Memtable size" |
+
+**My main wrong guess** was that the event loop waits for memory: a dependent load costs 275 to 410 ns on this machine, and a
+message touches a dozen objects that other threads made or that have been idle for a round trip. Three of the rows above attack
+that, and none gained anything. The loop's time is spread evenly over its instructions, on virtual processors that are
+woken for a few messages at a time. Only RocksDB's skip list behaved as if it waited for memory.
+
+Batching has a known ceiling. With the loop paced at 8 ms, which breaks the budget, a commit at 15,000 a second cost 312 us
+against 427: no pacing policy can save more than about a quarter, and less at higher rates.
+
+## The compiler after a site failure
+
+A cut or a heal takes branches that the node has never taken. The JIT compiler has left those out, so the hottest methods
+fall back to the interpreter at the moment of the most work. On 12 busy vCPUs the compiler took 2 cores for the next six seconds.
+`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes it compile every branch from the start. `bench outage` at 30,000 a
+second, one run each:
+
+| Options | Seconds from the cut until 85% are in budget | From the heal | Compiler meanwhile |
+|---|---|---|---|
+| Default | 7 | 5 | 2.1 cores |
+| Every branch, nodes only | 4 | 2 | 1.1 cores |
+| Every branch, nodes and generator | 2 | 4 | 0.7 cores |
+
+It costs 8% of all CPU and 14% of the event loop, all the time, so it is not the default. A cluster whose machines have no
+idle core to compile on can set it in `KOPRA_JAVA_OPTIONS`.
+
 ## Where the time goes
 
-About 275 us for each commit, summed over five nodes, from `itimer` profiles of one node. The shares moved by several points
-between runs.
+`mail-write` at 20,000 a second on 500,000 groups, 150 s into the run so that compaction is steady, at 3e88b3a; `mail` at 50,000 a
+second, 50 s in, before its first compaction. Shares of all samples of two nodes, on shared vCPUs.
 
-| Threads | Share | us | Roofline us | What |
+| Threads | `mail-write` | `mail` | Roofline of a write | What |
 |---|---|---|---|---|
-| Store apply | 17% | 47 | 12 | 18 keys: on each of three replicas, four rows, a transaction id and a header |
-| Flush and compaction | 17% | 47 | 56 | The same keys; 4 to 5 us for each in all |
-| Event loop | 22% | 60 | not counted | About 17 messages and 9 records; cache misses on the group's state; no method above 4% |
-| Network | 19% | 52 | 25 | TLS, protobuf and socket calls |
-| Workers | 13% | 36 | 10 | One cold get of about 10 us, evaluation, thread wake-ups |
-| WAL | 6% | 17 | 24 | |
-| JIT and collector | 6% | 16 | | |
+| Event loop | 29% | 30% | not counted | 13 messages, 9 WAL records, 3 header loads and write-backs for each commit; no method above 3% |
+| Flush and compaction | 24% | 2% | 43% | 18 keys; a quarter of it is the kernel copying into the page cache |
+| Network | 22% | 26% | 19% | A third is system calls; then gRPC's framing, TLS and protobuf |
+| Store apply | 17% | 9% | 9% | On each of three replicas: four rows, a transaction id and a header |
+| WAL | 7% | 11% | 18% | |
+| Workers | 0% | 21% | 8% | Scans, procedures, and gets of rows that are used once |
+| JIT and collector | 1% | 3% | | |
 
-A commit allocates 33 KB over all nodes, with no site above 9%. The roofline of 130 us assumed 4 keys for each replica, no
-protocol logic, and two otherwise idle cores for each process. The same machine spends 170 us on a commit in the load
-generator, which does far less, so memory latency under a full load inflates every row.
+A commit allocates 33 KB over all nodes. The roofline of 130 us assumed 4 keys for each replica, no protocol logic, and two
+otherwise idle cores for each process. The same machine spends 145 us on a commit in the load generator, which only builds
+a request and waits for two responses.
 
-## What would close the gap
+## What limits it
 
-The target of 166 us is missed, and no local change is left that is worth over 3%. The structural ones, none built:
+The targets of 6,000 and 15,000 are missed; docs/performance.md has the figures.
 
-- Fewer RocksDB keys. Keeping the latest transaction id and a group's few small hot rows in its header would save a third of
-  the keys and the cold get. The id saves nothing in this benchmark, which rewrites each group within the deduplication window.
-- A hand-written codec for the five frequent peer messages, with no builders: perhaps 25 us.
-- Skipping `Prepare` after a restart, and taking over active groups in the background. These cut latency after a failure,
-  not CPU, and need a model check first.
+- **Protocol logic is not in the roofline**, and is three tenths of the cost. Eight of a commit's 13 messages only retire its
+  entry: `Committed`, `Applied`, `Settled`. Calling an entry stable as soon as every full replica has accepted it would remove
+  six, for about 7%. I did not build it: a replica that crashed before the commit notice would hold the only copy of the entry as
+  an undecided tail, after the witnesses had skipped past it, and recovery has no rule for that.
+- **The store's cost follows its keys**, and there are six for each replica where the roofline has four. Keeping the latest
+  transaction id in the header would save one only for a group that is not written again within ten minutes: about half of
+  the customer's writes, and none of the benchmark's.
+- **One event loop.** With the default round trips, site c is a full replica of every group. The budget is lost when its
+  loop passes about 0.7 core, with half of the machine idle, and higher rates are what amortize the cost of an iteration. More nodes in
+  a site lift the rate, and lower the efficiency.
+- A hand-written codec could save perhaps half of protobuf's 9%. It would be plumbing that a library already does.

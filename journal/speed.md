@@ -85,7 +85,7 @@ neighbours. Unchanged threads then agree within 1 to 2%. The figures below are t
 | Allocation prefetched twice as far ahead | +2%, 0% | No |
 | Netty without bounds checks or its recycler | +1%, 0% | No |
 | Less inlining | +6%, +3%, and half of the compiler's time | No |
-| Rows merged at 7 sorted runs, not 4 (240 s) | Compaction -14%, -59%; in all -1%, -4% | See "Memtable size" |
+| Rows merged at 7 sorted runs, not 4 (240 s) | Compaction -14%, -59%; in all -1%, -4% | No: see "Memtable size" |
 
 **My main wrong guess** was that the event loop waits for memory: a dependent load costs 275 to 410 ns on this machine, and a
 message touches a dozen objects that other threads made or that have been idle for a round trip. Three of the rows above attack
@@ -94,6 +94,13 @@ woken for a few messages at a time. Only RocksDB's skip list behaved as if it wa
 
 Batching has a known ceiling. With the loop paced at 8 ms, which breaks the budget, a commit at 15,000 a second cost 312 us
 against 427: no pacing policy can save more than about a quarter, and less at higher rates.
+
+## Memtable size
+
+A restart replays the memtable from the WAL. With 256 MiB, a node of 10 million groups voted after 11 to 13 s; with 128 MiB,
+after 5 to 9.5 s. Twins over 150 s put the smaller size at +4% and +2% of CPU: inserts are 7 to 11% cheaper, and compaction
+more than doubles. (Since voters share syncs, site a syncs more often than b, which adds about 2 points to the first pair.) Merging
+at 6 runs made that +3% and +1%, at the cost of more runs for every cold read. I chose 128 MiB and 4 runs.
 
 ## The compiler after a site failure
 

@@ -31,7 +31,8 @@ final class RocksOptions implements AutoCloseable {
     /** Bloom filters cover this many leading key bytes, so a scan within one such prefix skips most files. */
     static final int PREFIX_BYTES = 6;
 
-    private static final long MAX_MEMTABLE_BYTES = 256L << 20;
+    /** A restart replays up to this much. Twice the size saves 2% of CPU, and takes over 10 s (journal/speed.md). */
+    private static final long MAX_MEMTABLE_BYTES = 128L << 20;
 
     /** Flushes are atomic, so writes stop at the lowest such limit of any column family. */
     private static final int MAX_MEMTABLE_COUNT = 3;

@@ -168,7 +168,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     private static CompletableFuture<RetryState> rejectOperation(Operation operation, ErrorCode code, String message) {
-        operation.retryState.finish(RetryState.createErrorResponse(code, message));
+        operation.retryState.finishWithResponse(RetryState.createErrorResponse(code, message));
         return CompletableFuture.completedFuture(operation.retryState);
     }
 

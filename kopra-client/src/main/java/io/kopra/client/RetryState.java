@@ -66,23 +66,27 @@ public final class RetryState {
             case STALE_POSITION, CONDITION_FAILED, PROCEDURE_FAILED, LIMIT_EXCEEDED, INVALID_REQUEST ->
                 finishDecided(newResponse);
             // Permissions belong to a connection, so this refusal says nothing about a copy on another one.
-            case PERMISSION_DENIED -> finish(newResponse);
-            case NO_MAJORITY -> retry(newResponse, 2, Step.TRY_NEXT_NODE);
-            case UNAVAILABLE -> retry(newResponse, 1, Step.TRY_NEXT_NODE);
+            case PERMISSION_DENIED -> finishWithResponse(newResponse);
+            case NO_MAJORITY -> recordFailure(newResponse, 2, Step.TRY_NEXT_NODE);
+            case UNAVAILABLE -> recordFailure(newResponse, 1, Step.TRY_NEXT_NODE);
             case OVERLOADED -> {
                 adoptPin(newResponse.getPinId());
-                yield retry(newResponse, 2, selectOverloadStep(newResponse.getError()));
+                yield recordFailure(newResponse, 2, selectOverloadStep(newResponse.getError()));
             }
             // A full disk accepts deletes, which must not wait behind the refused commits.
-            case DISK_FULL -> retry(newResponse, 2, Step.BACK_OFF);
-            case PROCEDURE_TIMEOUT -> hasUndecidedCopy ? retry(newResponse, 2, Step.BACK_OFF) : finish(newResponse);
+            case DISK_FULL -> recordFailure(newResponse, 2, Step.BACK_OFF);
+            case PROCEDURE_TIMEOUT ->
+                hasUndecidedCopy ? recordFailure(newResponse, 2, Step.BACK_OFF) : finishWithResponse(newResponse);
             // Sites retain different amounts of log, but a pin exists on one node only.
             case POSITION_TOO_OLD ->
-                request.hasWatch() ? retry(newResponse, 3, Step.TRY_NEXT_NODE) : finish(newResponse);
-            case TRANSACTION_ID_TOO_OLD -> hasUndecidedCopy ? finish(newResponse) : replaceTransactionId(newResponse);
+                request.hasWatch()
+                        ? recordFailure(newResponse, 3, Step.TRY_NEXT_NODE)
+                        : finishWithResponse(newResponse);
+            case TRANSACTION_ID_TOO_OLD ->
+                hasUndecidedCopy ? finishWithResponse(newResponse) : replaceTransactionId(newResponse);
             case OUTCOME_UNKNOWN, ERROR_CODE_UNSPECIFIED, UNRECOGNIZED -> {
                 markCopyUndecided();
-                yield retry(newResponse, 1, Step.TRY_NEXT_NODE);
+                yield recordFailure(newResponse, 1, Step.TRY_NEXT_NODE);
             }
         };
     }
@@ -91,12 +95,12 @@ public final class RetryState {
     public Step handleLostResponse(String cause) {
         markCopyUndecided();
         ErrorCode code = request.hasCommit() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE;
-        return retry(createErrorResponse(code, cause), 0, Step.TRY_NEXT_NODE);
+        return recordFailure(createErrorResponse(code, cause), 0, Step.TRY_NEXT_NODE);
     }
 
     /** A copy never left this process. */
     public Step handleUnsentCopy(String cause) {
-        return retry(createErrorResponse(ErrorCode.UNAVAILABLE, cause), 0, Step.TRY_NEXT_NODE);
+        return recordFailure(createErrorResponse(ErrorCode.UNAVAILABLE, cause), 0, Step.TRY_NEXT_NODE);
     }
 
     /** Returns the final response, or else the most informative failure so far. */
@@ -128,7 +132,7 @@ public final class RetryState {
     }
 
     /** Ends the request with {@code finalResponse}, which does not decide an earlier copy. */
-    Step finish(Response finalResponse) {
+    Step finishWithResponse(Response finalResponse) {
         response = finalResponse;
         return Step.FINISH;
     }
@@ -143,11 +147,11 @@ public final class RetryState {
 
     private Step finishDecided(Response finalResponse) {
         hasUndecidedCopy = false;
-        return finish(finalResponse);
+        return finishWithResponse(finalResponse);
     }
 
     /** A failure replaces the recorded one unless its rank is lower: NO_MAJORITY explains more than a dead socket. */
-    private Step retry(Response failure, int rank, Step step) {
+    private Step recordFailure(Response failure, int rank, Step step) {
         if (rank >= responseRank) {
             response = failure;
             responseRank = rank;
@@ -178,7 +182,7 @@ public final class RetryState {
         long timeMillis = refusal.getError().getMinTransactionTimeMillis() + ID_TIME_MARGIN_MILLIS;
         replaceCommit(request.getCommit().toBuilder()
                 .setTransactionId(idGenerator.apply(timeMillis).bytes()));
-        return retry(refusal, 0, Step.BACK_OFF);
+        return recordFailure(refusal, 0, Step.BACK_OFF);
     }
 
     private void replaceCommit(CommitRequest.Builder commit) {

@@ -82,7 +82,7 @@ public final class Node {
      *
      * @throws IllegalStateException if the node is not empty, or the map does not name it
      */
-    public void initialize(ShardMap shardMap, Runnable onDurable) {
+    public void initializeNode(ShardMap shardMap, Runnable onDurable) {
         String nodeName = runtime.settings().nodeName();
         ShardMap current = getShardMap();
         if (current != null) {

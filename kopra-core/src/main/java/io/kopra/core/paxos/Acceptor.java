@@ -142,9 +142,9 @@ public final class Acceptor {
         Mark missed = Ballots.createMark(accept.getBallot(), accept.getFirstPosition() + accept.getEntriesCount() - 1);
         context.replicas().logMarkIfBehind(replica, missed);
         if (SiteSets.contains(accept.getReaderSites(), context.getSite())) {
-            replica.pin();
+            replica.addPin();
             context.batches().runAfterSync(() -> {
-                replica.unpin();
+                replica.removePin();
                 sendAccepted(replica, missed, true, 0);
             });
         }

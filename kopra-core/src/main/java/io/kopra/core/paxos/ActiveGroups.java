@@ -17,13 +17,13 @@ public final class ActiveGroups<S> {
 
     public void putState(Replica replica, S state) {
         if (states.put(replica, state) == null) {
-            replica.pin();
+            replica.addPin();
         }
     }
 
     public void removeState(Replica replica) {
         if (states.remove(replica) != null) {
-            replica.unpin();
+            replica.removePin();
         }
     }
 

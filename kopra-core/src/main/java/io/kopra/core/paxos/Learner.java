@@ -76,13 +76,13 @@ public final class Learner {
         }
         ByteString groupKey = replica.createGroupKey();
         int maxBytes = getTargetBytes(learn);
-        replica.pin();
+        replica.addPin();
         context.runtime()
                 .queryStore(
                         snapshot -> ReplicaCodec.loadEntries(
                                 snapshot, groupKey, firstPosition, lastStoredPosition, maxBytes),
                         entries -> {
-                            replica.unpin();
+                            replica.removePin();
                             finishLearn(replica, site, learn.addAllEntries(entries), onComplete);
                         });
     }

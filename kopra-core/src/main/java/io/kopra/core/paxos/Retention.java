@@ -119,8 +119,8 @@ public final class Retention {
             context.sendLazily(
                     replica, sites & Placements.getRowSites(replica.getState().getPlacement()), query);
             // The replies add up on the heap, so an eviction between two of them would lose the earlier one.
-            replica.pin();
-            context.runtime().timers().scheduleAfter(context.getIntervals().getRetryNanos(), replica::unpin);
+            replica.addPin();
+            context.runtime().timers().scheduleAfter(context.getIntervals().getRetryNanos(), replica::removePin);
         }
     }
 

@@ -201,7 +201,7 @@ public final class CurrentReads {
             return true;
         }
         if (voters == null || !replica.hasRows()) {
-            return actions.add(waiter.call::retry);
+            return actions.add(waiter.call::routeAgain);
         }
         if (waiter.queryId != 0) {
             if (waiter.queryEpoch != voters.getEpoch()) {

@@ -96,7 +96,7 @@ public final class ReadService {
 
     private void forwardRead(PendingCall call, VoterSet voters, int site) {
         if (site == LeaderChoice.NO_SITE) {
-            call.fail(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
+            call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {
             forwarder.forwardToSite(call, voters, site);
         }
@@ -104,7 +104,7 @@ public final class ReadService {
 
     private @Nullable RowQuery startRead(Replica replica, PendingCall call) {
         if (!replica.hasRows()) {
-            call.retry();
+            call.routeAgain();
             return null;
         }
         ReadRequest read = call.getRequest().getRead();
@@ -112,14 +112,14 @@ public final class ReadService {
         Response.Builder response = Response.newBuilder().setPosition(position);
         RequestError error = checkRead(read, replica);
         if (error != null) {
-            call.respond(response.setError(error).build());
+            call.sendResponse(response.setError(error).build());
             return null;
         }
         if (read.getCreatesPin()) {
             response.setPinId(pins.createPin(replica));
         }
         if (read.getQueriesCount() == 0) {
-            call.respond(response.build());
+            call.sendResponse(response.build());
             return null;
         }
         call.markExecuting();
@@ -158,13 +158,13 @@ public final class ReadService {
                 pins.releasePin(read.getPinId());
             }
         } else if (site == context.getSite() || site >= voters.getSiteCount()) {
-            call.fail(
+            call.sendError(
                     ErrorCode.POSITION_TOO_OLD,
                     "Pin %d has expired, or its node has restarted".formatted(read.getPinId()));
         } else if (SiteSets.contains(voters.getLiveSites(), site)) {
             forwarder.forwardToSite(call, voters, site);
         } else {
-            call.fail(
+            call.sendError(
                     ErrorCode.UNAVAILABLE,
                     "Site %s, which holds the pin, is unreachable"
                             .formatted(context.topology().getSiteName(site)));
@@ -205,9 +205,9 @@ public final class ReadService {
             if (read.getCreatesPin() && read.getPinId() == 0 && (result.hasError() || call.isDone())) {
                 // The client does not use the pin of a failed read, so it would never release it.
                 pins.releasePin(result.getPinId());
-                call.respond(result.toBuilder().clearPinId().build());
+                call.sendResponse(result.toBuilder().clearPinId().build());
             } else {
-                call.respond(result);
+                call.sendResponse(result);
             }
         }
     }

@@ -190,12 +190,12 @@ public final class Replica {
         return activity;
     }
 
-    /** Keeps this replica in the cache until the matching {@link #unpin}. */
-    public void pin() {
+    /** Keeps this replica in the cache until the matching {@link #removePin}. */
+    public void addPin() {
         pinCount++;
     }
 
-    public void unpin() {
+    public void removePin() {
         pinCount--;
     }
 

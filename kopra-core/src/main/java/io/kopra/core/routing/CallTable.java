@@ -65,7 +65,7 @@ public final class CallTable {
             if (voters != null && needsMajority(call) && !voters.hasLiveMajority()) {
                 failWithoutMajority(call, voters);
             } else if (nowNanos >= call.getOrigin().deadlineNanos()) {
-                call.fail(
+                call.sendError(
                         ErrorCode.UNAVAILABLE,
                         "The request timed out at node "
                                 + context.runtime().settings().nodeName());
@@ -79,7 +79,7 @@ public final class CallTable {
     }
 
     public static void failWithoutMajority(PendingCall call, VoterSet voters) {
-        call.fail(
+        call.sendError(
                 ErrorCode.NO_MAJORITY,
                 "No majority of the group's %d voters: %d reachable, %d of them usable"
                         .formatted(

@@ -57,7 +57,7 @@ public final class Forwarder {
                 & ~call.getOrigin().declinedSites();
         int site = voters.findNearestSite(context.getSite(), SiteSets.remove(sites, context.getSite()));
         if (site < 0) {
-            call.fail(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
+            call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {
             forwardToSite(call, voters, site);
         }
@@ -76,7 +76,7 @@ public final class Forwarder {
                 return;
             }
         }
-        call.fail(ErrorCode.UNAVAILABLE, "No voter of shard %d is reachable".formatted(call.getShard()));
+        call.sendError(ErrorCode.UNAVAILABLE, "No voter of shard %d is reachable".formatted(call.getShard()));
     }
 
     private boolean isResponsive(int memberId) {
@@ -130,7 +130,7 @@ public final class Forwarder {
     public void handleResponse(ForwardedResponse response) {
         Forward forward = forwards.remove(response.getForwardId());
         if (forward != null) {
-            forward.call().respond(markOverloadAsRemote(response.getResponse()));
+            forward.call().sendResponse(markOverloadAsRemote(response.getResponse()));
         }
     }
 
@@ -157,9 +157,9 @@ public final class Forwarder {
             unresponsiveUntilNanos.put(
                     forward.memberId(), nowNanos + 3 * context.getIntervals().leaseNanos());
             if (forward.call().isWrite()) {
-                forward.call().fail(ErrorCode.OUTCOME_UNKNOWN, "No response from member " + forward.memberId());
+                forward.call().sendError(ErrorCode.OUTCOME_UNKNOWN, "No response from member " + forward.memberId());
             } else {
-                forward.call().retry();
+                forward.call().routeAgain();
             }
         }
     }

@@ -73,7 +73,7 @@ public final class PendingCall {
         return isExecuting;
     }
 
-    public void respond(Response response) {
+    public void sendResponse(Response response) {
         if (!isDone) {
             detachCall().accept(response);
         }
@@ -90,22 +90,22 @@ public final class PendingCall {
     }
 
     /** Responds with an error. The code becomes {@code OUTCOME_UNKNOWN} if the write may still take effect. */
-    public void fail(ErrorCode code, String message) {
-        respond(createErrorResponse(mayTakeEffect ? ErrorCode.OUTCOME_UNKNOWN : code, message));
+    public void sendError(ErrorCode code, String message) {
+        sendResponse(createErrorResponse(mayTakeEffect ? ErrorCode.OUTCOME_UNKNOWN : code, message));
     }
 
     /** Refuses a call that has had no effect, because this node cannot keep up. */
     public void refuseForNodeOverload(String message) {
-        respond(Response.newBuilder()
+        sendResponse(Response.newBuilder()
                 .setError(KopraException.createNodeOverloadError(message))
                 .build());
     }
 
     /** Routes the call again, after the node that it waited for turned out not to serve it. It has had no effect. */
-    public void retry() {
+    public void routeAgain() {
         mayTakeEffect = false;
         if (++retryCount > CallTable.MAX_RETRIES) {
-            fail(ErrorCode.UNAVAILABLE, "The leader of the group is changing");
+            sendError(ErrorCode.UNAVAILABLE, "The leader of the group is changing");
         } else if (!isDone) {
             table.routeCall(this);
         }

@@ -60,7 +60,7 @@ public final class Router {
             return;
         }
         if (voters == null) {
-            call.retry();
+            call.routeAgain();
         } else if (call.getRequest().hasRead()) {
             reads.serveRead(replica, voters, call);
         } else if (call.getRequest().hasWatch()) {
@@ -95,7 +95,7 @@ public final class Router {
                 context.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);
             }
         } else if (site == LeaderChoice.NO_SITE) {
-            call.fail(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
+            call.sendError(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
         } else {
             if (replica.getMark() != null && replica.hasRows() && !context.isDiskFull()) {
                 repairer.repairReplica(replica);

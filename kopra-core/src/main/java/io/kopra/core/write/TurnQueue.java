@@ -120,7 +120,7 @@ final class TurnQueue {
             long neededNanos = computeTurnNanos(voters, origin.site()) / 2;
             if (origin.deadlineNanos() - context.getNowNanos() < neededNanos
                     && waiter.refusal().getPosition() <= replica.getCommitPosition()) {
-                waiter.call().respond(waiter.refusal());
+                waiter.call().sendResponse(waiter.refusal());
             }
         }
         waiters.removeIf(waiter -> waiter.call().isDone());
@@ -145,6 +145,6 @@ final class TurnQueue {
         context.countEvent(EventCounts.Event.TURNS);
         Response.Builder refusal = next.refusal().toBuilder().setPosition(replica.getCommitPosition());
         refusal.getErrorBuilder().setTurnId(turnId);
-        next.call().respond(refusal.build());
+        next.call().sendResponse(refusal.build());
     }
 }

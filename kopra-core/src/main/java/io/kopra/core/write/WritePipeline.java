@@ -84,7 +84,7 @@ public final class WritePipeline {
             queue.waitingCalls.addFirst(call);
         } else if (queue.waitingCalls.size() >= MAX_WAITING_CALLS) {
             context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
-            call.fail(ErrorCode.OVERLOADED, "%d writes already wait for the group".formatted(MAX_WAITING_CALLS));
+            call.sendError(ErrorCode.OVERLOADED, "%d writes already wait for the group".formatted(MAX_WAITING_CALLS));
         } else if (context.batches().isBacklogged()) {
             context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             call.refuseForNodeOverload("The leader's disk cannot keep up");
@@ -198,7 +198,7 @@ public final class WritePipeline {
                     queue.turns.noteOtherWrite();
                 }
             } else {
-                call.fail(
+                call.sendError(
                         ErrorCode.DISK_FULL,
                         "Too few of the group's voters have free disk space; only deletes are accepted");
             }
@@ -304,16 +304,16 @@ public final class WritePipeline {
         while (!queue.replies.isEmpty() && queue.replies.element().position() <= replica.getCommitPosition()) {
             WriteQueue.Reply reply = queue.replies.remove();
             if (reply.hasEntry()) {
-                reply.call().respond(reply.response());
+                reply.call().sendResponse(reply.response());
                 continue;
             }
             // No entry proves that this node still led when it evaluated the write, so the answer is a current read.
             Ballot ballot = replica.getPromisedBallot();
             currentReads.awaitCurrent(replica, voters, reply.call(), () -> {
                 if (isLeadingIn(replica, ballot)) {
-                    reply.call().respond(reply.response());
+                    reply.call().sendResponse(reply.response());
                 } else {
-                    reply.call().retry();
+                    reply.call().routeAgain();
                 }
             });
         }
@@ -334,7 +334,7 @@ public final class WritePipeline {
                 proposeResults(replica, queue, job, job.getResults().subList(0, overdueIndex));
                 queue.waitingCalls
                         .remove()
-                        .fail(
+                        .sendError(
                                 ErrorCode.PROCEDURE_TIMEOUT,
                                 "The write ran for over %d ms".formatted(timeoutNanos / 1_000_000));
             }

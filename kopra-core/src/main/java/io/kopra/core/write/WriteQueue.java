@@ -49,7 +49,7 @@ final class WriteQueue {
         for (Reply reply : replies) {
             if (reply.hasEntry()) {
                 reply.call()
-                        .fail(
+                        .sendError(
                                 ErrorCode.OUTCOME_UNKNOWN,
                                 "The leader changed before position %d committed".formatted(reply.position()));
             } else {
@@ -64,6 +64,6 @@ final class WriteQueue {
             requeueInputs(job.getInputs());
         }
         unproposed.addAll(waitingCalls);
-        unproposed.forEach(PendingCall::retry);
+        unproposed.forEach(PendingCall::routeAgain);
     }
 }

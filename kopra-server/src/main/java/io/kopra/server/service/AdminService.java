@@ -45,7 +45,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     public void initialize(ShardMap shardMap, StreamObserver<InitializeResponse> responses) {
         runOnLoop(Priority.CONTROL, responses, onResult -> {
             try {
-                node.initialize(shardMap, () -> onResult.accept(InitializeResponse.getDefaultInstance()));
+                node.initializeNode(shardMap, () -> onResult.accept(InitializeResponse.getDefaultInstance()));
             } catch (IllegalStateException e) {
                 sendError(responses, Status.FAILED_PRECONDITION, e.getMessage());
             } catch (IllegalArgumentException e) {

@@ -150,7 +150,7 @@ class DiskLossScenarioTest {
         machine.getData().wipeDisks().run();
         script.runFor(ROUND_TRIP_NANOS);
         machine.getData().allowLossReport();
-        machine.runOnNode(node -> node.initialize(firstMap, () -> {}));
+        machine.runOnNode(node -> node.initializeNode(firstMap, () -> {}));
         script.runFor(LEASE_NANOS);
         assertThat(getStatus(C).getState()).isEqualTo(NodeState.STARTING);
         heal.run();

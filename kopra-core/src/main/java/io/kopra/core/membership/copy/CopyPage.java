@@ -128,7 +128,7 @@ final class CopyPage {
         };
         groups.forEach((groupId, group) -> context.replicas().withReplica(groupId, replica -> {
             if (!isReleased) {
-                replica.pin();
+                replica.addPin();
                 group.replica = replica;
             }
             finishLoad.run();
@@ -140,7 +140,7 @@ final class CopyPage {
         isReleased = true;
         for (Group group : groups.values()) {
             if (group.replica != null) {
-                group.replica.unpin();
+                group.replica.removePin();
             }
         }
     }

@@ -66,7 +66,7 @@ public final class SimulatedCluster {
             for (Machine machine : getMachines()) {
                 machine.runOnNode(node -> {
                     if (node.getShardMap() == null) {
-                        node.initialize(initialShardMap, () -> {});
+                        node.initializeNode(initialShardMap, () -> {});
                     }
                 });
             }

@@ -73,6 +73,36 @@ two clocks. One use is outside RocksDB's documented contract: `Cursor` changes a
 because RocksDB reads them through pointers, and `RocksStoreTest` compares it with a sorted map, so an upgrade that breaks it
 fails the build.
 
+My reading missed one mismatch, which a run on data beyond memory then found: RocksDB answers a flush with `TryAgain` while
+writes are stopped, and the node halted on it (fixed in 8f2317a). No campaign fills the memtables that fast.
+
+One later test change was looser: a1ed718 starts the latency bound of `RequestWindowTest` after 6 s of overload, not 1 s. It
+follows a deliberate, documented change: a call now waits through an overload of half of its timeout. I accepted it. All other
+test changes of that round were additions, or stricter.
+
+## Broken builds of the later rules
+
+The [first mutation rounds](mutation-testing.md) predate witness skipping, backlogs and resumed rounds. Each build ran seeds
+1 to 600, at d53797e or, for resumed rounds, 7bf5dd5. Before those I added two faults, a planned stop and a leader's power loss
+before its own sync; I did not run the builds without them.
+
+| Broken rule | Random seeds | Scripted test |
+|---|---|---|
+| A full replica skips entries like a witness | `node failure` | |
+| A witness skips to a position that is not stable | `retention` | |
+| Witnesses are left out of a placement change, or of a deletion | `convergence`, both | |
+| A reader's change goes to its backlog | `stale read` | |
+| Followers leave a reader's changes to the leader's list | `stale read` | |
+| A grant is used before its list is processed | Missed | Added |
+| A new member lists a copied commit only in the backlog | Missed | Passed too; now drops backlog pages, and fails |
+| A query of the applied position marks nothing | Missed | Fails |
+| A round is resumed despite a mark, or without grants | `agreement`, both | |
+| A round is resumed with a tail | `convergence` | |
+| A round is resumed after an unfinished election, or by a site that is not a reader | Missed, both | Added both |
+| A grantor grants before it durably refuses the earlier incarnation | Missed | Fails |
+| A query of the applied position carries a position that is not a log's end | Missed | **Not run; none was written for it** |
+| Followers leave every full site to the leader's list; the backlog cursor moves before its marks | Missed, both | Not run. They can only delay a repair |
+
 ## One more liveness bug
 
 Simulator seed 23292 at 45dc3ad: with two sites down, each survivor chose the leader by the placement in its own undecided tail,

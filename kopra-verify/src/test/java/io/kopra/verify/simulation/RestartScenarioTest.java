@@ -10,6 +10,7 @@ import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import java.util.List;
@@ -82,6 +83,46 @@ class RestartScenarioTest {
         allowRepair.run();
         allowGrants.run();
         script.auditCluster();
+    }
+
+    /** No majority has promised the ballot, so the previous leader may still choose entries. */
+    @Test
+    void doesNotResumeTheRoundOfAnUnfinishedElection() {
+        script.makeReader(GROUP_ID, C);
+        script.getMachine(A).cutPower();
+        Runnable allowPrepares = script.dropMessages(sent -> sent.message().hasPrepare());
+        script.runFor(LEASE_NANOS);
+        script.submit(C, script.createWrite(GROUP_ID));
+        script.runFor(2 * ROUND_TRIP_NANOS);
+        assertThat(script.getCounter(C, "elections")).isOne();
+        allowPrepares.run();
+
+        assertWriteNeedsPrepareAfterRestartOfC();
+    }
+
+    /** The grants of a site that is not a reader do not list what its earlier incarnation proposed. */
+    @Test
+    void doesNotResumeTheRoundOfAGroupThatItDoesNotRead() {
+        script.dropMessages(sent -> sent.receiverSite() == A);
+        script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        script.getMachine(A).cutPower();
+        script.runFor(4 * LEASE_NANOS);
+        ReplicaStatus replica = script.describeReplica(GROUP_ID, C);
+        assertThat(replica.getIsLeader()).isTrue();
+        assertThat(replica.getReaderSitesList()).containsExactly("a");
+
+        assertWriteNeedsPrepareAfterRestartOfC();
+    }
+
+    /** C is the full site nearest to A, and so its successor. */
+    private void assertWriteNeedsPrepareAfterRestartOfC() {
+        script.getMachine(C).cutPower().run();
+        script.runFor(2 * LEASE_NANOS);
+        script.sentMessages.clear();
+        script.commitWrite(C);
+        assertThat(script.sentMessages)
+                .anyMatch(sent -> sent.senderSite() == C && sent.message().hasPrepare());
     }
 
     /** Drops the lease replies from {@code grantorSites} to A. */

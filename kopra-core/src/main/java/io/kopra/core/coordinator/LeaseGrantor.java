@@ -99,6 +99,7 @@ public final class LeaseGrantor {
             holder.lastGrantingReplyId = lastReplyId;
             holder.grantedUntilNanos = context.getNowNanos() + leaseNanos;
             reply.setGrantNanos(leaseNanos)
+                    .setHasFencedEarlierIncarnations(true)
                     .setShardMapVersion(context.topology().getShardMap().getVersion());
         }
         sendReply(peer, reply);

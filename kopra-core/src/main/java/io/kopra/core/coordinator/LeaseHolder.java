@@ -28,6 +28,7 @@ public final class LeaseHolder {
         long lastReplyId;
         long usableUntilNanos;
         long shardMapVersion;
+        boolean hasFencedEarlierIncarnations;
         long nextRequestNanos;
         /** The changes of the current reply whose groups are still being loaded, plus one while it is being read. */
         int unprocessedCount;
@@ -50,10 +51,21 @@ public final class LeaseHolder {
 
     /** Returns whether this node holds usable grants from a majority of {@code voters}, itself included. */
     public boolean hasMajorityGrant(VoterSet voters) {
+        return hasMajorityGrant(voters, false);
+    }
+
+    /** Like {@link #hasMajorityGrant}, and counts only grantors that refuse this node's earlier incarnations. */
+    public boolean hasFencingMajorityGrant(VoterSet voters) {
+        return hasMajorityGrant(voters, true);
+    }
+
+    private boolean hasMajorityGrant(VoterSet voters, boolean requiresFence) {
         long nowNanos = getLeaseNanos();
         int grantingSites = voters.selectSites(peer -> {
             Grantor grantor = getGrantor(peer);
-            return nowNanos < grantor.usableUntilNanos && grantor.shardMapVersion >= voters.getEpoch();
+            return nowNanos < grantor.usableUntilNanos
+                    && grantor.shardMapVersion >= voters.getEpoch()
+                    && (grantor.hasFencedEarlierIncarnations || !requiresFence);
         });
         return SiteSets.countSites(grantingSites) >= voters.getMajority();
     }
@@ -163,6 +175,7 @@ public final class LeaseHolder {
         if (reply.getGrantNanos() > 0 && usableUntilNanos > grantor.usableUntilNanos) {
             grantor.usableUntilNanos = usableUntilNanos;
             grantor.shardMapVersion = reply.getShardMapVersion();
+            grantor.hasFencedEarlierIncarnations = reply.getHasFencedEarlierIncarnations();
         }
         if (reply.getHasMore()) {
             requestLease(peer);

@@ -79,7 +79,7 @@ public final class Elections {
                 && !replica.hasTail()
                 && replica.getMark() == null
                 && SiteSets.contains(replica.getState().getPlacement().getReaderSites(), context.getSite())
-                && leases.hasMajorityGrant(voters);
+                && leases.hasFencingMajorityGrant(voters);
     }
 
     public boolean isRunning(Replica replica) {

@@ -11,6 +11,7 @@ import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import java.util.List;
@@ -47,6 +48,23 @@ class RestartScenarioTest {
         Runnable restart = script.getMachine(A).killProcess();
         assertThat(script.commitWrites(B, List.of(GROUP_ID, "idle"), 1)).isLessThan(4 * ROUND_TRIP_NANOS);
         restart.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void preparesIfItsGrantsComeFromTheFirstRelease() {
+        script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(message -> message.hasLeaseReply())
+                    .forEach(message -> message.getLeaseReplyBuilder().clearHasFencedEarlierIncarnations());
+            transmission.replaceFrame(frame.build());
+        });
+        script.getMachine(A).cutPower().run();
+        script.runFor(2 * LEASE_NANOS);
+        script.sentMessages.clear();
+        script.commitWrite(A);
+        assertThat(script.sentMessages).anyMatch(sent -> sent.message().hasPrepare());
         script.auditCluster();
     }
 

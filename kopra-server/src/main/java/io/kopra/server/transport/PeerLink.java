@@ -5,12 +5,14 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.PeerTransportGrpc;
 import io.kopra.core.proto.StreamOpened;
 import io.netty.channel.EventLoop;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -32,8 +34,13 @@ final class PeerLink {
     /** Covers the handshake with a peer that has just started on a busy machine. */
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
-    /** Frames are encoded while gRPC holds less than this. */
+    /** Frames are passed on while gRPC holds less than this. */
     private static final int MAX_UNSENT_BYTES = 1 << 20;
+
+    private static final MethodDescriptor<InputStream, StreamOpened> METHOD =
+            ServiceDefinitions.withEncodedRequests(PeerTransportGrpc.getStreamFramesMethod());
+
+    private record QueuedFrame(InputStream bytes, int byteCount) {}
 
     private final String address;
     private final Lane lane;
@@ -41,7 +48,7 @@ final class PeerLink {
     private final PeerDialer dialer;
     private final TrafficCounters counters;
     private final long maxQueuedBytes;
-    private final Queue<Frame> queuedFrames = new ConcurrentLinkedQueue<>();
+    private final Queue<QueuedFrame> queuedFrames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
     private @Nullable Connection connection;
@@ -73,7 +80,11 @@ final class PeerLink {
             return;
         }
         queuedBytes.addAndGet(frame.getSerializedSize());
-        queuedFrames.add(frame);
+        // A live frame is small, and its objects are still in this processor's cache. Others are encoded when sent.
+        InputStream bytes = lane == Lane.LIVE
+                ? new EncodedFrame(frame)
+                : PeerTransportGrpc.getStreamFramesMethod().streamRequest(frame);
+        queuedFrames.add(new QueuedFrame(bytes, frame.getSerializedSize()));
     }
 
     /** Starts to send the queued frames. Any thread may call this. */
@@ -93,17 +104,17 @@ final class PeerLink {
         if (connection == null && !isRetryPending && !isClosed && !queuedFrames.isEmpty()) {
             openConnection();
         }
-        for (Frame frame; connection != null && connection.call.isReady() && (frame = pollFrame()) != null; ) {
-            connection.call.sendMessage(frame);
+        for (QueuedFrame frame; connection != null && connection.call.isReady() && (frame = pollFrame()) != null; ) {
+            connection.call.sendMessage(frame.bytes());
             counters.sentFrames.increment();
-            counters.sentBytes.add(frame.getSerializedSize());
+            counters.sentBytes.add(frame.byteCount());
         }
     }
 
-    private @Nullable Frame pollFrame() {
-        Frame frame = queuedFrames.poll();
+    private @Nullable QueuedFrame pollFrame() {
+        QueuedFrame frame = queuedFrames.poll();
         if (frame != null) {
-            queuedBytes.addAndGet(-frame.getSerializedSize());
+            queuedBytes.addAndGet(-frame.byteCount());
         }
         return frame;
     }
@@ -168,14 +179,12 @@ final class PeerLink {
     /** One attempt. A failed name lookup calls the listener on another thread, so each callback moves to the link's. */
     private final class Connection extends ClientCall.Listener<StreamOpened> {
         private final ManagedChannel channel;
-        private final ClientCall<Frame, StreamOpened> call;
+        private final ClientCall<InputStream, StreamOpened> call;
         private boolean isOpened;
 
         Connection(ManagedChannel channel) {
             this.channel = channel;
-            this.call = channel.newCall(
-                    PeerTransportGrpc.getStreamFramesMethod(),
-                    CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
+            this.call = channel.newCall(METHOD, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
         }
 
         @Override

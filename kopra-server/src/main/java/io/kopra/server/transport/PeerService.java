@@ -2,6 +2,7 @@ package io.kopra.server.transport;
 
 import com.google.common.base.Enums;
 import com.google.common.base.Throwables;
+import com.google.common.io.ByteStreams;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
@@ -33,6 +34,10 @@ public final class PeerService {
 
     /** Added to each frame's size, so that the limit also bounds the number of small frames. */
     private static final int FRAME_OVERHEAD_BYTES = 1024;
+
+    private interface FrameParser {
+        Frame parseFrame() throws IOException;
+    }
 
     private final EventLoop loop;
     private final Consumer<Frame> frameHandler;
@@ -111,24 +116,46 @@ public final class PeerService {
                 closeStream(expiry);
                 return;
             }
-            int byteCount;
-            Frame frame;
             try {
-                byteCount = message.available();
-                frame = PeerTransportGrpc.getStreamFramesMethod().parseRequest(message);
-            } catch (IOException | StatusRuntimeException e) {
-                closeStream(Status.INVALID_ARGUMENT.withDescription(
-                        "Malformed frame: " + Throwables.getRootCause(e).getMessage()));
-                return;
+                int byteCount = message.available();
+                counters.receivedFrames.increment();
+                counters.receivedBytes.add(byteCount);
+                queueFrame(prepareFrame(message, byteCount), (long) byteCount + FRAME_OVERHEAD_BYTES);
+            } catch (IOException e) {
+                refuseMalformedFrame(e);
             }
-            String incompatibility = findIncompatibility(frame);
-            if (incompatibility != null) {
+        }
+
+        /** The event loop decodes a live frame itself, which costs less than fetching its objects from another processor. */
+        private Supplier<@Nullable Frame> prepareFrame(InputStream message, int byteCount) throws IOException {
+            if (priority == Priority.LIVE) {
+                byte[] bytes = new byte[byteCount];
+                ByteStreams.readFully(message, bytes);
+                return () -> decodeFrame(() -> Frame.parseFrom(bytes));
+            }
+            Frame frame =
+                    decodeFrame(() -> PeerTransportGrpc.getStreamFramesMethod().parseRequest(message));
+            return () -> frame;
+        }
+
+        /** Closes the stream and returns null if the frame is malformed or incompatible. */
+        private @Nullable Frame decodeFrame(FrameParser parser) {
+            try {
+                Frame frame = parser.parseFrame();
+                String incompatibility = findIncompatibility(frame);
+                if (incompatibility == null) {
+                    return frame;
+                }
                 closeStream(Status.FAILED_PRECONDITION.withDescription(incompatibility));
-                return;
+            } catch (IOException | StatusRuntimeException e) {
+                refuseMalformedFrame(e);
             }
-            counters.receivedFrames.increment();
-            counters.receivedBytes.add(byteCount);
-            queueFrame(frame, (long) byteCount + FRAME_OVERHEAD_BYTES);
+            return null;
+        }
+
+        private void refuseMalformedFrame(Exception cause) {
+            closeStream(Status.INVALID_ARGUMENT.withDescription(
+                    "Malformed frame: " + Throwables.getRootCause(cause).getMessage()));
         }
 
         @Override
@@ -137,10 +164,13 @@ public final class PeerService {
         }
 
         /** Requests the next frame now if there is room, and otherwise when the event loop has made room. */
-        private void queueFrame(Frame frame, long weightBytes) {
+        private void queueFrame(Supplier<@Nullable Frame> frameSource, long weightBytes) {
             boolean hasRoom = queuedBytes.addAndGet(weightBytes) < MAX_QUEUED_BYTES_PER_STREAM;
             loop.submitEvent(priority, () -> {
-                frameHandler.accept(frame);
+                Frame frame = frameSource.get();
+                if (frame != null) {
+                    frameHandler.accept(frame);
+                }
                 long previousBytes = queuedBytes.getAndAdd(-weightBytes);
                 if (previousBytes >= MAX_QUEUED_BYTES_PER_STREAM
                         && previousBytes - weightBytes < MAX_QUEUED_BYTES_PER_STREAM) {
@@ -152,7 +182,8 @@ public final class PeerService {
             }
         }
 
-        private void closeStream(Status status) {
+        /** Called on the I/O thread or the event loop. */
+        private synchronized void closeStream(Status status) {
             if (!isClosed) {
                 isClosed = true;
                 call.close(status, new Metadata());

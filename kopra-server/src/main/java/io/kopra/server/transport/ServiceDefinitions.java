@@ -30,8 +30,11 @@ public final class ServiceDefinitions {
 
     public static <R> ServerMethodDefinition<InputStream, R> bindMethod(
             MethodDescriptor<?, R> method, ServerCallHandler<InputStream, R> handler) {
-        return ServerMethodDefinition.create(
-                method.toBuilder(UNDECODED, method.getResponseMarshaller()).build(), handler);
+        return ServerMethodDefinition.create(withEncodedRequests(method), handler);
+    }
+
+    static <R> MethodDescriptor<InputStream, R> withEncodedRequests(MethodDescriptor<?, R> method) {
+        return method.toBuilder(UNDECODED, method.getResponseMarshaller()).build();
     }
 
     /** Keeps the schema of {@code service}, which reflection serves. */

@@ -19,11 +19,8 @@ import java.util.function.Function;
  * The first failure stops all of them, and no callback runs after it.
  */
 final class StoragePipeline {
-    /**
-     * The keys of a larger run lie closer together in the memtable, so each insert misses the processor's cache less
-     * often. Nothing on the commit path waits for a run.
-     */
-    private static final Duration APPLY_LINGER = Duration.ofMillis(64);
+    /** Larger runs cost fewer wake-ups and snapshots, and nothing on the commit path waits for them. */
+    private static final Duration APPLY_LINGER = Duration.ofMillis(15);
 
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
     private static final Duration FULL_DISK_RETRY_INTERVAL = Duration.ofMillis(100);

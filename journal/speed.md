@@ -77,19 +77,35 @@ neighbours. Unchanged threads then agree within 1 to 2%. The figures below are t
 |---|---|---|
 | Row cache and short jobs (row-cache.md) | -10%, -12%; `mail` -6%, -4% | Yes |
 | Huge pages for all native memory. `glibc.malloc.hugetlb=1` alone covered 29% of it, because an arena grows in small steps; with `top_pad`, 91% | Applying thread -12%, gets -13% (two separate runs, not twins) | Yes |
-| The store is written every 64 ms, not 15, so that sorted keys lie closer in the skip list | Applying thread -17% at 100 ms (two separate runs) | Yes |
+| The store is written every 64 ms, not 15, so that sorted keys lie closer in the skip list | Applying thread -17% at 100 ms (two separate runs) | No: see below |
 | Memtable inserts start from the previous key; no whole-key memtable filter for rows | Applying thread -16%, -13%; in all -2%, -1% | Yes |
 | A voter that is nearer than the leader's majority delays its sync by a third of its slack | `mail`: WAL thread -23%, -38%; in all -2%, -2% | Yes |
-| Live frames encoded and decoded on the event loop (ad90144, removed since) | Loop +10%, +6%; I/O thread -12%, -11%; in all nothing | No |
+| Live frames encoded and decoded on the event loop | Loop +10%, +6%; I/O thread -12%, -11%; in all nothing | Yes: see below |
 | A pass over each frame that prefetches its replicas | -1%, +1% | No |
 | Allocation prefetched twice as far ahead | +2%, 0% | No |
 | Netty without bounds checks or its recycler | +1%, 0% | No |
 | Less inlining | +6%, +3%, and half of the compiler's time | No |
 | Rows merged at 7 sorted runs, not 4 (240 s) | Compaction -14%, -59%; in all -1%, -4% | No: see "Memtable size" |
 
+The first five commits were then timed on the idle 32-vCPU machine, each on top of the last, in rotation. The host was busy during
+the first round.
+
+| Build | Commits per core-second, three rounds | Gain in rounds 2 and 3 | In budget, rounds 2 and 3 |
+|---|---|---|---|
+| 8899ddb | 3,354, 4,161, 3,872 | | 99.3, 99.0% |
+| Huge pages | 3,225, 4,200, 4,027 | +2%, within the noise | 99.1, 98.9% |
+| Row cache | 3,673, 4,383, 4,309 | +6% | 99.1, 99.2% |
+| Short jobs | 3,814, 4,604, 4,377 | +3% | 99.2, 99.0% |
+| Frames on the event loop | 3,935, 4,938, 4,844 | +9% | 99.2, 99.2% |
+| Store written every 64 ms | 4,030, 4,655, 4,863 | -3%, within the noise | 98.4, 98.9% |
+
+Two verdicts reversed. I had already removed the frames change on the twins' evidence; here the I/O threads fell by 0.4 core and
+the loops did not grow, so it is back. My explanation, untested, is that threads spread over 32 idle processors share no cache,
+and threads crowded on 12 do. The larger runs gained nothing here and cost tail latency, so the store is written every 15 ms again.
+
 **My main wrong guess** was that the event loop waits for memory: a dependent load costs 275 to 410 ns on this machine, and a
-message touches a dozen objects that other threads made or that have been idle for a round trip. Three of the rows above attack
-that, and none gained anything. The loop's time is spread evenly over its instructions, on virtual processors that are
+message touches a dozen objects that other threads made or that have been idle for a round trip. Both kinds of prefetching attack
+that, and neither gained anything among the twins; they were not timed on the idle machine. The loop's time is spread evenly over its instructions, on virtual processors that are
 woken for a few messages at a time. Only RocksDB's skip list behaved as if it waited for memory.
 
 Batching has a known ceiling. With the loop paced at 8 ms, which breaks the budget, a commit at 15,000 a second cost 312 us

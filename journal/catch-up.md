@@ -25,14 +25,120 @@ chunk's position instead.
 A position is stable when a majority of full replicas report it durably applied. Trimming at exactly that point would send a
 fourth or fifth full replica to a snapshot after one lost message, so up to 1,024 more entries are kept for it.
 
-## The one run at size
+## The first run at size
 
 `bench outage` on 10 local nodes, 2.1 million groups, `mail` at 25,000 a second, site c cut off for 600 s, load average about
-50. It used **changes to catch-up that are not on main** (`wip` work that was not finished or reviewed), so it bounds what main
-does only from above. No violation and no failed transaction outside the cut site. Stall 2.3 s, other groups 0.5 s. The
-lagging count peaked at 1.25 million and reached zero 35 s after the heal, about 36,000 groups a second against a target of
-45,000. Live traffic was 72% in budget meanwhile, against a target of 99%.
+50, on a draft of the changes below. The lagging count peaked at 1.25 million and reached zero 35 s after the heal, and live
+traffic was 72% in budget meanwhile. I blamed the machine. Most of it was the protocol.
 
-Not done: a run with 2 million lagging groups; 100,000 half-accepted positions on real processes; catch-up by replaying the
-source's WAL, for comparison; handing a group back to a home that gets no request for it; skipping scans of an empty work
-index, which take about 3% of a healthy node's CPU.
+Unless a line says otherwise, the runs below had five nodes, the proxy and the generator on 8 vCPUs of a busy host. There the
+servers use 3 cores at 3,000 transactions a second, and a heal adds two to three of JIT compilation for several seconds. So those
+runs show protocol effects and CPU time, and cannot show 99% in budget. The changes were not timed one by one.
+
+## Two lists, and one lister
+
+A returning site had no grant until it had marked every group that it missed, from the lists of all four peers. Each mark
+then reached the store, with an index key, and was read back for the repair.
+
+- Only changes to groups that the site reads precede a grant ([why that is safe](coordinator.md)). That is a fifth of the groups.
+  The nearest grantors' lists are read first, since two grants are enough.
+- The rest is a backlog, which the site reads as fast as it repairs. The mark is gone before the header is written: 1.2 header
+  writes for each group.
+- Where every full site is needed for an entry to become stable, only the leader lists it to them. If the leader is gone, the
+  other voters still retain the entry, and their queries about it mark the group, at 1,600 groups a second.
+
+The draft's query carried (accepted ballot, **commit** position) as the mark. Review found that unsafe: a mark replaces every
+mark of a lower ballot, so (b+1, 5) would replace (b, 9) although 9 was acknowledged, and clear at 5. A mark must be a log's
+end. It was never on main.
+
+The price of the backlog is the progress figure. The site knows how many changes are unread, not how many groups, so the
+count starts too high: 1.1 million for 657,000 groups.
+
+## Replay in WAL order, or pull group by group
+
+| | Pull | Replay (7fc0cbf, removed by bfaeba1) |
+|---|---|---|
+| The leader's list holds | Group, ballot and position | Also the committed entries, in WAL order |
+| The returning site | Marks the group, and fetches all that it lacks | Applies each entry that continues its log; pulls the rest |
+| The source | Reads each group's entries at random | Reads the list in order |
+
+The WAL itself is reused within seconds and holds uncommitted entries, so replay needs its own copy. Groups that the site reads
+must still be marked before a grant, and are pulled in both.
+
+Both ran `mail` at 20,000 a second during the cut, and no traffic after the heal. CPU time is of all five servers, without the JIT
+compiler. The short rounds alternated on two running clusters; the first of each is cold.
+
+| Cut | Groups | Variant | Catch-up, s | CPU, s | Of it at the returning site, s | Written in the cut, MB |
+|---|---|---|---|---|---|---|
+| 38 s, four rounds | 95,000 to 100,000 | Pull | 6.0, 6.0, 6.0, 5.7 | 15.5, 19.2, 17.9, 15.0 | 5.1, 7.3, 5.8, 4.7 | 1,020, 1,235, 1,587, 1,670 |
+| | | Replay | 5.8, 6.3, 6.8, 5.9 | 13.4, 16.4, 15.2, 13.7 | 4.8, 6.8, 5.5, 4.9 | 1,027, 1,416, 1,667, 1,715 |
+| 138 s, one run | 371,000 | Pull | 15.5 | 74.0 | 22.7 | 5,072 |
+| | | Replay | 14.7 | 56.6 | 20.7 | 6,482 |
+
+I expected replay to win clearly, for its sequential reads. It saves 9 to 24% of the CPU time, nearly all at the sources, which
+share the work four ways. The returning site sets the rate, and there the two are within 9%. Replay wrote up to 28% more during
+the cut. Its copy also outlives the promotion of a witness, so disk use would not level off, and a snapshot could not replace
+it. Pull stays. Not measured: sources whose entries exceed memory, where replay should gain most.
+
+Pull costs 155 to 200 us for each group of 1.5 entries, 60 of them at the returning site. The profile is flat. At that site: store
+writes 27%, event loop 26%, flush and compaction 22%, network 14%. The three voters that only drop the entries take, by estimate, 45% of
+the total. Deferring that would not relieve the returning site, and would cost more messages later, so I did not build it.
+
+## The pace
+
+A window alone, with lane priorities, let the catch-up take every idle core and then some: 52% in budget. `RepairPacer` sets a rate
+from the repairs' delay beyond the round trip, plus the wait for the local WAL. It needs about 4 s to rise from its floor.
+
+Its 15 ms threshold is a compromise that I could not tune. A write crosses about six event loops with 25 ms to spare at p99, and a
+repair crosses two, judged at p75, so on a saturated machine writes miss before the pacer slows down. On 50 four-core machines
+the opposite happened: the rate stayed near the floor for the first minute, probably because the ambient delay there is near
+15 ms. The next thing to try is the live writes' own delay, which leaders already measure, carried in heartbeats.
+
+## Writes to lagging groups
+
+On an idle 32-vCPU machine, at 50,000 a second, 675,000 groups took 34 s at 88.9% in budget, with 20 cores idle. The share in
+budget rose in step with the progress, which gave it away. The returning site belongs to the nearest majority again as soon as it
+is heard. Sent an entry for a group that it lacked, it found the gap and asked, so the write took two round trips. The leader now
+sends the retained entries ahead of the new one to a full site that has unread lists.
+
+## Taking groups back
+
+A group whose home has caught up, and whose highest ballot is another site's, is a fifth kind of work in the index. The home
+works through it at 800 groups a second once the catch-up is over: one election and one placement entry each.
+
+The home first took a group back at any read. With 8,000 reads a second there, I estimate nearly as many elections as the cluster
+has writes, each with all five voters. It now waits for a second read, as a successor does. It also takes over when the interim
+leader has finished a write from another site, since more requests usually follow.
+
+## Idle costs
+
+A pass over an index in which no key has been added, and the previous pass found none, is skipped; it only stepped over tombstones,
+for 3% of a healthy node's CPU in an earlier profile. During an outage, voters no longer ask about retained entries while too few
+full sites could answer.
+
+## Runs with live traffic
+
+All had `--cycle-writes`, verified every answer, and found no violation.
+
+| Commit | Machine | Rate | Cut | Groups repaired | Catch-up | In budget meanwhile | Stall: its groups, others |
+|---|---|---|---|---|---|---|---|
+| Draft | 8 vCPUs | 20,000 | 70 s | 191,000 | 15 s | 52% | 4.1 s, 2.2 s |
+| About 51d34bf | 8 vCPUs, beside a build | 10,000 | 100 s | 137,000 | 24 s | 92.5% | 2.7 s, 1.0 s |
+| 51d34bf | 8 vCPUs | 3,000 | 70 s | 30,000 | 6 s | 95.2% | 2.2 s, 0.3 s |
+| 56c7147 | 32 vCPUs, five nodes | 50,000 | 100 s | 675,000 | 34 s | 88.9% | 10 s, 10 s: 1,989 calls refused as `OVERLOADED` |
+| f8e205a | 8 vCPUs | 5,000 | 130 s | 88,000 | 14 s | 93.3% | 2.4 s, 0.5 s |
+| Just after f8e205a | 8 vCPUs | 9,000 | 600 s | 657,000 | 72 s | 89.4% | 3.8 s, 1.5 s |
+
+## Half-accepted positions
+
+Plain kills leave only the positions in flight, a few hundred each, so 100,000 would take 20 minutes or more. The campaign first
+cuts the leader off from a majority, in one of three ways: its entries reach every voter, one other voter, or none. The count is
+read from the leader's own logs. The counter of adopted entries is no substitute: it came to 117,911 for 100,877 positions, because
+it includes entries that were committed unnoticed, and counts one again for each leader that adopts it.
+
+## Restart on a full disk
+
+Run on one node with a memory file system, after `mail-write` and SIGKILL, with 129 to 194 MB of WAL. Twice another file took the last
+free byte, and once the node had filled the disk to its reserve. Each time it replayed the WAL, served reads, refused a put with
+`DISK_FULL`, committed a delete, and took writes again when there was space. I did not reach the documented case of a replay that exceeds
+the memtables. The suite cannot mount a file system, so it covers the WAL's part with an injected full disk.

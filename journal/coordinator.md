@@ -17,7 +17,8 @@ voter needs it eventually, for repair. So a holder has two cursors:
 - After 1 s an accept is dropped for each site that the leader's `Settled` message named as holding it, and otherwise
   appended to a stored list for that peer.
 
-There is no stamp and no header scan. A peer's stored list holds exactly what it missed.
+There is no stamp and no header scan. A peer's stored lists hold exactly what it missed. Only the part for groups that it reads
+precedes a grant ([catch-up](catch-up.md)).
 
 Why omitting non-readers is safe: take a read at position x, where the site is a reader in the placement at x. If x+1
 committed before the read began, its `Accept` had the site in its reader mask, so the site confirmed it or a grantor in its

@@ -24,6 +24,7 @@ import java.util.function.IntConsumer;
 /** Times operations one at a time, from the home site of a small and a large group, and checks every result. */
 public final class OperationCosts {
     private static final int SMALL_ROW_COUNT = 50;
+    private static final int TENFOLD_ROW_COUNT = 10 * SMALL_ROW_COUNT;
     private static final int SAMPLES_PER_READ = 100;
     private static final int SAMPLES_PER_COMMIT = 3;
     private static final int WARMUP_READ_COUNT = 5_000;
@@ -108,6 +109,7 @@ public final class OperationCosts {
             callers.forEach(caller -> measureReads(group, caller));
             timeOperation("page through all rows", group, blocking, 1, () -> {}, () -> pageThroughRows(client, group));
             callers.forEach(caller -> measureWrites(group, caller));
+            callers.forEach(caller -> measureNotifications(group, caller));
             if (!keepsGroups) {
                 Writes delete = SampleGroup.createRangeDelete(SampleGroup.ROWS);
                 timeCommit("delete all rows by range", group, blocking, 1, delete);
@@ -117,15 +119,57 @@ public final class OperationCosts {
     }
 
     private void measureReads(SampleGroup group, Caller caller) {
-        timeRead("get 1 KB", group, caller, index -> group.getRows(caller, SampleGroup.ROWS, index, 1));
+        timeRead("get 1 KB", group, caller, 1, index -> group.getRows(caller, SampleGroup.ROWS, index, 1));
         timeRead(
-                "get 50 rows", group, caller, index -> group.getRows(caller, SampleGroup.ROWS, index, SMALL_ROW_COUNT));
-        timeRead("scan 50 rows", group, caller, index -> group.scanRows(caller, index, SMALL_ROW_COUNT, false));
+                "get 50 rows",
+                group,
+                caller,
+                SMALL_ROW_COUNT,
+                index -> group.getRows(caller, SampleGroup.ROWS, index, SMALL_ROW_COUNT));
+        timeRead(
+                "scan 50 rows",
+                group,
+                caller,
+                SMALL_ROW_COUNT,
+                index -> group.scanRows(caller, index, SMALL_ROW_COUNT, false));
         timeRead(
                 "scan 50 rows in reverse",
                 group,
                 caller,
+                SMALL_ROW_COUNT,
                 index -> group.scanRows(caller, index, SMALL_ROW_COUNT, true));
+        if (group.rowCount() >= TENFOLD_ROW_COUNT) {
+            timeRead(
+                    "get 500 rows",
+                    group,
+                    caller,
+                    TENFOLD_ROW_COUNT,
+                    index -> group.getRows(caller, SampleGroup.ROWS, index, TENFOLD_ROW_COUNT));
+            timeRead(
+                    "scan 500 rows",
+                    group,
+                    caller,
+                    TENFOLD_ROW_COUNT,
+                    index -> group.scanRows(caller, index, TENFOLD_ROW_COUNT, false));
+        }
+    }
+
+    private void measureNotifications(SampleGroup group, Caller caller) {
+        int commitCount = SAMPLES_PER_COMMIT * sampleFactor;
+        Writes put = SampleGroup.createPuts(SampleGroup.TEMPORARY_ROWS, 0, 1, SampleGroup.ROW_BYTES);
+        AtomicLong position = new AtomicLong();
+        timeOperation(
+                "poll one change",
+                group,
+                caller,
+                commitCount,
+                () -> position.set(caller.commitWrites(group.groupId(), put)),
+                () -> caller.awaitChange(group.groupId(), position.get() - 1));
+        Writes message = group.createMessage();
+        timeOperation("send a message and watch", group, caller, commitCount, () -> {}, () -> {
+            caller.commitWrites(otherGroupId, message);
+            position.set(caller.awaitChange(group.groupId(), position.get()));
+        });
     }
 
     private void measureWrites(SampleGroup group, Caller caller) {
@@ -133,6 +177,12 @@ public final class OperationCosts {
         int commitCount = SAMPLES_PER_COMMIT * sampleFactor;
         Writes rangeDelete = SampleGroup.createRangeDelete(prefix);
         timeCommit("put 1 KB", group, caller, commitCount, SampleGroup.createPuts(prefix, 0, 1, SampleGroup.ROW_BYTES));
+        timeCommit(
+                "put 10 KB",
+                group,
+                caller,
+                commitCount,
+                SampleGroup.createPuts(prefix, 0, 1, 10 * SampleGroup.ROW_BYTES));
         timeCommit(
                 "put 1 MiB", group, caller, commitCount, SampleGroup.createPuts(prefix, 0, 1, Limits.MAX_VALUE_BYTES));
         timeOperation("get 1 MiB", group, caller, commitCount, () -> {}, () -> group.getRows(caller, prefix, 0, 1));
@@ -143,14 +193,14 @@ public final class OperationCosts {
         Writes manyWrites = SampleGroup.createPuts(prefix, 0, Limits.MAX_MUTATIONS, Long.BYTES);
         timeCommit("commit 100,000 rows", group, caller, sampleFactor, manyWrites);
         Writes smallWrites = SampleGroup.createPuts(prefix, 0, SMALL_ROW_COUNT, SampleGroup.ROW_BYTES);
-        caller.writer().accept(group.groupId(), rangeDelete);
+        caller.commitWrites(group.groupId(), rangeDelete);
         timeOperation(
                 "delete 50 rows by range",
                 group,
                 caller,
                 commitCount,
-                () -> caller.writer().accept(group.groupId(), smallWrites),
-                () -> caller.writer().accept(group.groupId(), rangeDelete));
+                () -> caller.commitWrites(group.groupId(), smallWrites),
+                () -> caller.commitWrites(group.groupId(), rangeDelete));
     }
 
     /** Rows are added after the loaded ones meanwhile, and the transaction must not see them. */
@@ -184,19 +234,14 @@ public final class OperationCosts {
         commits.join();
     }
 
-    private void timeRead(String operation, SampleGroup group, Caller caller, IntConsumer readFromIndex) {
-        Runnable read = () -> readFromIndex.accept(random.nextInt(group.rowCount() - SMALL_ROW_COUNT + 1));
+    private void timeRead(String operation, SampleGroup group, Caller caller, int rowCount, IntConsumer readFromIndex) {
+        Runnable read = () -> readFromIndex.accept(random.nextInt(group.rowCount() - rowCount + 1));
         timeOperation(operation, group, caller, SAMPLES_PER_READ * sampleFactor, () -> {}, read);
     }
 
     private void timeCommit(String operation, SampleGroup group, Caller caller, int sampleCount, Writes writes) {
         timeOperation(
-                operation,
-                group,
-                caller,
-                sampleCount,
-                () -> {},
-                () -> caller.writer().accept(group.groupId(), writes));
+                operation, group, caller, sampleCount, () -> {}, () -> caller.commitWrites(group.groupId(), writes));
     }
 
     private void timeOperation(

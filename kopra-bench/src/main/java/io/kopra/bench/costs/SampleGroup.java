@@ -40,10 +40,21 @@ record SampleGroup(String groupId, int rowCount) {
                 .build();
     }
 
+    /** Returns a queued message that puts one temporary row in this group. */
+    Writes createMessage() {
+        Writes.Builder writes = Writes.newBuilder();
+        writes.addMessagesBuilder()
+                .addReceiverGroupIds(groupId)
+                .getConditionalWriteBuilder()
+                .addStepsBuilder()
+                .setMutation(createPuts(TEMPORARY_ROWS, 0, 1, ROW_BYTES).getMutations(0));
+        return writes.build();
+    }
+
     void loadRows(Caller caller) {
         for (int index = 0; index < rowCount; index += ROWS_PER_LOAD_COMMIT) {
             int count = Math.min(ROWS_PER_LOAD_COMMIT, rowCount - index);
-            caller.writer().accept(groupId, createPuts(ROWS, index, count, ROW_BYTES));
+            caller.commitWrites(groupId, createPuts(ROWS, index, count, ROW_BYTES));
         }
     }
 

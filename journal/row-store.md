@@ -98,4 +98,4 @@ rows of a full node let it resume after 8 s.
 - `SstFileManager` reported 2,459 MiB for 3,066 MiB of files after blob collection, so free space is measured from the
   directory.
 
-Not measured: data beyond the page cache, stores over 3 GB, and a steady state with deletes.
+[large-data.md](large-data.md) has larger stores, and data beyond the page cache. Not measured: a steady state with deletes.

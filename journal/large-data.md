@@ -47,7 +47,7 @@ serial: the runs wrote to 100,000 groups, and a WAL that touches more of them, o
 ## What limits `mail` on 10 million cold groups
 
 In a profile of 1.5 million of them under the limit, workers had 55% of the samples: `pread` 17%, and filter partitions 10%, of
-which 4% was loading evicted ones. The host serves a device read with the guest's CPU time. At 16,000 a second the node used
+which 4% was loading evicted ones. At 16,000 a second the node used
 3.2 to 3.5 of its 4 cores in the two intervals that missed the budget, and 2.6 in the one that met it; the disk was shared, and
 I did not separate the two causes. A cold group needs two reads in series, its header and then its row. Storing the header
 beside the rows would make that one, but changes the format, and was not built.

@@ -128,6 +128,32 @@ All had `--cycle-writes`, verified every answer, and found no violation.
 | 56c7147 | 32 vCPUs, five nodes | 50,000 | 100 s | 675,000 | 34 s | 88.9% | 10 s, 10 s: 1,989 calls refused as `OVERLOADED` |
 | f8e205a | 8 vCPUs | 5,000 | 130 s | 88,000 | 14 s | 93.3% | 2.4 s, 0.5 s |
 | Just after f8e205a | 8 vCPUs | 9,000 | 600 s | 657,000 | 72 s | 89.4% | 3.8 s, 1.5 s |
+| 9790ed3 | 32 vCPUs, ten nodes | 65,000 | 600 s | 1,429,000 | Over 70 s | 82.9%; 17,269 calls failed | 3.5 s, 1.8 s |
+
+On 50 four-core machines, at 300,000 a second on 40 million groups and before f8e205a, the estimate fell from 44 million to 5.4
+million in the 273 s that the run lasted after the heal, with 83 to 94% in budget.
+
+## What limits it
+
+Both catch-up targets are missed. I expected the two changes of f8e205a to bring the run on 32 vCPUs near 99%. It was worse than
+the shorter run before them, at a higher rate and with three times the groups, so their gain is shown only by a scripted test. That run
+was not profiled, and there was no second one. What its timeline shows, and my reading of it:
+
+- **The first 15 s** were 30 to 69% in budget, although 14 cores were idle over the whole run. In that time the returning site marks
+  the 410,000 groups that it led, forwards its users' requests, and takes groups back, while ten JVMs recompile. On 8 vCPUs the
+  compiler took a quarter to a third of the CPU time after a heal. Which of these dominates is not known. The lists that precede a
+  grant are read at a fixed step, outside the pacer, so they are the first suspect.
+- **The pacer stayed low** for 30 s, at 12,000 changes a second in all, and then reached 55,000. Live traffic was still only 80 to 95%
+  in budget, so the pacer's signal is both too slow to rise and too weak to protect it.
+- **Repeated changes.** A backlog has an item for each write, here 3.9 for each group. A repeated one costs only a header look-up,
+  but takes the same share of the rate as a repair, and keeps the lagging count up. After the traffic ended, the site had marked only
+  100,000 more groups, so most of the 6 million items that were left were repeats. They should not count against the rate.
+- **CPU is not the limit on such a machine.** With no live traffic, 8 vCPUs reached about 37,000 groups a second once the rate had
+  risen. At 60 us for each group, 45,000 a second need 2.7 cores at the returning site, and 9 in all.
+
+The stall exceeds 3 s only under load: it was 2.2 to 2.4 s at 3,000 and 5,000 a second. When the leases end, two seconds of waiting writes
+all need an election, mostly at one successor. The other groups' figure includes the busy groups that the site read locally,
+which do wait for its leases; the benchmark does not tell them apart.
 
 ## Half-accepted positions
 

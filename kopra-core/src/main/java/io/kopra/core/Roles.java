@@ -23,7 +23,6 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.queue.NodeOutboxHost;
 import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
-import io.kopra.core.read.GroupTakeover;
 import io.kopra.core.read.ReadService;
 import io.kopra.core.read.ReaderPromotion;
 import io.kopra.core.replica.RecoveredState;
@@ -68,7 +67,6 @@ final class Roles {
     private final CurrentReads currentReads;
     private final PlacementPolicy placementPolicy;
     private final ReaderPromotion promotion;
-    private final GroupTakeover takeover;
     private final ReadService reads;
     private final WatchService watches;
 
@@ -118,7 +116,6 @@ final class Roles {
                         this::resumeOutbox,
                         WorkKind.AWAY,
                         promotion::takeGroupBack));
-        takeover = new GroupTakeover(context, leaderChoice, promotion);
         reads = new ReadService(context, currentReads, leaderChoice, forwarder, repairer, promotion);
         outboxes = new OutboxDispatcher(
                 new NodeOutboxHost(context, this::submitCall),
@@ -227,7 +224,6 @@ final class Roles {
         snapshotReceiver.retryTransfers();
         overdueCheck.runDueChecks();
         backgroundRepair.resumeWork();
-        takeover.takeOverGroups();
         scrubber.runTick();
         router.getLoadSampler().rotateWindowIfDue(context.getNowNanos());
     }

@@ -77,7 +77,7 @@ public final class ReaderPromotion {
         }
     }
 
-    void refreshPlacement(Replica replica) {
+    private void refreshPlacement(Replica replica) {
         String groupId = replica.getGroupId();
         if (refreshingGroupIds.size() < MAX_REFRESHES_IN_FLIGHT && refreshingGroupIds.add(groupId)) {
             Call call = Call.newBuilder()

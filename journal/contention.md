@@ -69,8 +69,16 @@ or b, while writes from other sites elected c.
 | A write may return to the site where it started | About 23; c also passes on the writes of other sites |
 | While the full sites change, a full site with rows leads unless another full site does (`LeaderChoice`) | 3, over 200 ms |
 
-The last rule is not in the product. It is commit 28390cf, which was reverted because only its own test and 300 simulator seeds had
-run on it. The move was not repeated on a real cluster.
+The last rule is in the product (1ff3e99). It was first reverted, because only its own test and 300 seeds had run on it. It has since
+passed 2,000 new seeds and a `verify faults` campaign with 112 placement changes. The move was then repeated on a real cluster, on
+eight vCPUs, with and without the rule in turn:
+
+| | Without | With |
+|---|---|---|
+| Slowest request | 2,359, 2,179, 2,572 ms | 913, 909, 811 ms |
+| Elections | 95, 96, 154 | 11, 11, 11 |
+
+No request failed. Sites b and c still elect themselves four or five times each before the new home has its rows.
 
 ## Smaller changes
 

@@ -26,3 +26,45 @@ before it costs any other node anything. Separately, a request that has waited 2
 Ten nodes offered 200,000 `mail` transactions a second on a machine that was out of CPU completed 205,200 a second while
 draining, with 3,289 refusals and no unknown outcome. Latency was far over budget, at a median of 0.2 to 0.3 s. The 8-core case
 was not repeated.
+
+## The client's side
+
+Each refused request backed off by itself until its timeout. So refusals took a slow node's CPU, and its requests took 10 s
+([scale.md](scale.md)).
+
+| Option | Verdict |
+|---|---|
+| Spread the retries over time | Built earlier; it changed nothing (9ea2a31) |
+| One window for each node | A node also passes on a remote leader's refusals, and those of one saturated group. Either would throttle healthy traffic. Not built |
+| Serve the newest request first | It would starve a closed loop, such as a bulk load. Not built |
+| **Windows for a node's reads, its commits and its forwarded retries**, with a scope in the refusal | Chosen |
+
+A window has no limit until a refusal. Each refusal then lowers it by one and each answer raises it by an eighth, so the node refuses
+about one request in nine. The excess waits in the client, and fails early if the overload lasts.
+
+Three first guesses were wrong:
+
+- Retries wait at the front, and a tick resumed requests before it refused any. The oldest sixteen then circled until their timeout.
+- A request failed after waiting for one second. But one that has waited for a failover is already that old: a site cut at 50,000 a
+  second failed 1,989 requests on a machine with idle cores. Now an overload must first last half of the timeout. A later cut at
+  65,000 a second failed none, though its catch-up, a lasting overload, failed 17,269.
+- One burst of refusals took a window to its minimum. Now a tick lowers it by a quarter at most.
+
+One node was pinned to one core and offered 20,000 `mail-write` transactions a second for 20 s. The server was 4c81c62, and the clients
+alternated. Other work shared the cores, and took the load average to 196 in the new client's second run.
+
+| | Client of 8899ddb | With windows |
+|---|---|---|
+| Commits a second | 7,082, 6,623, 6,765 | 11,720, 2,098, 12,942 |
+| Refusals by the node for each commit, loading included | 3.3, 7.4, 6.0 | 0.55, 0.57, 0.57 |
+
+The benchmark counts a failure as its timeout, so the time to a refusal was checked only against a model node (`RequestWindowTest`):
+under 1.5 s at five times the capacity. The slow node among 50 was not repeated for this comparison.
+
+## Unfinished messages
+
+gRPC buffers a whole message before the node sees it, so no queue limit covered the messages that a client had only begun. A stream
+tracer now counts their bytes, and throws at the limit, which ends the stream as an oversized message does. Evicting the oldest message
+would be fairer to other clients, but a tracer can end only its own stream; each connection keeps 1 MiB instead. Bytes that gRPC has
+not been asked for are invisible to it. So single-request calls ask for a second message, and a batch stream whose client has stopped
+reading can still hold its 16 MiB flow-control window.

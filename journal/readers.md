@@ -2,7 +2,8 @@
 
 Megastore makes every full replica a reader. That was built as a small change to `PlacementPolicy.chooseReaderSites` and
 compared with the adaptive rule: `mail` at 2,000 a second on 5,000 groups for 10 s, then site c cut off for 6 s. Three
-alternating runs, on a machine whose load average was 58 to 98. The variant was not committed.
+alternating runs, on a machine whose load average was 58 to 98. Commit ebdec50 has the variant, written again from
+this description; that commit was not measured.
 
 | | Adaptive | Every full replica |
 |---|---|---|

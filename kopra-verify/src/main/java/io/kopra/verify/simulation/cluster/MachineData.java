@@ -43,6 +43,11 @@ public final class MachineData {
     private NodeRecord nodeRecord = NodeRecord.getDefaultInstance();
     private Condition condition = Condition.INTACT;
     private long durableSequence;
+    private WalBatch lastDurableBatch = WalBatch.getDefaultInstance();
+
+    /** A restored copy may hold an unsynced batch under the sequence that the node later gave to another one. */
+    private boolean isLastBatchReplaced;
+
     private boolean wipesUnseenLoss = true;
 
     MachineData(SimulatedCluster cluster, Machine machine) {
@@ -114,8 +119,10 @@ public final class MachineData {
         if (condition == Condition.MUST_REPORT_LOSS) {
             throw new Violation("undetected data loss", machine + " writes batch %d after a loss".formatted(sequence));
         }
+        isLastBatchReplaced |= sequence == durableSequence && !records.equals(lastDurableBatch);
         if (sequence > durableSequence) {
             durableSequence = sequence;
+            lastDurableBatch = records;
             nodeRecord = records.hasNodeRecord() ? records.getNodeRecord() : nodeRecord;
             MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordMap);
             cluster.getObserver().onBatchDurable(machine, sequence, records);
@@ -123,13 +130,14 @@ public final class MachineData {
     }
 
     void startRecovery() {
+        isLastBatchReplaced = false;
         if (condition == Condition.MUST_REPORT_LOSS) {
             condition = Condition.TAMPERED;
         }
     }
 
     void checkRecoveredSequence(long recoveredSequence) {
-        if (recoveredSequence == durableSequence) {
+        if (recoveredSequence == durableSequence && !isLastBatchReplaced) {
             if (condition == Condition.TAMPERED) {
                 condition = Condition.INTACT;
                 cluster.getMembership().cancelLoss(getMemberId());

@@ -75,6 +75,15 @@ public final class ShardRecords {
         return join == null ? shard.getMemberIds(site) : join.getFormerMemberId();
     }
 
+    /**
+     * Returns the member of {@code site} that joining members copy from, or {@link #NO_MEMBER}. In a recovery that includes
+     * a joining member, whose copy may hold the only rows that are left.
+     */
+    public static int getCopySourceId(Shard shard, int site) {
+        int sourceId = getSourceId(shard, site);
+        return sourceId == NO_MEMBER && shard.getIsRecovering() ? shard.getMemberIds(site) : sourceId;
+    }
+
     /** Returns whether the member must keep the shard's data. */
     public static boolean isStoredBy(Shard shard, int site, int memberId) {
         return shard.getMemberIds(site) == memberId || getSourceId(shard, site) == memberId;

@@ -95,7 +95,7 @@ public final class CopySource {
     private boolean isSourceFor(Member joiner, CopyRequest request) {
         Shard shard = getShard(request);
         return ShardRecords.getJoinEpoch(shard, joiner.getSite(), joiner.getMemberId()) == request.getJoinEpoch()
-                && ShardRecords.getSourceId(shard, context.getSite())
+                && ShardRecords.getCopySourceId(shard, context.getSite())
                         == context.topology().getMemberId();
     }
 

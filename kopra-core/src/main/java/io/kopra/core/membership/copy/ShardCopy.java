@@ -107,8 +107,8 @@ final class ShardCopy {
         Shard record = getRecord();
         return IntStream.range(0, record.getMemberIdsCount())
                 .filter(site -> !listingsBySite.containsKey(site))
-                .map(site -> ShardRecords.getSourceId(record, site))
-                .filter(memberId -> memberId != ShardRecords.NO_MEMBER)
+                .map(site -> ShardRecords.getCopySourceId(record, site))
+                .filter(memberId -> memberId != ShardRecords.NO_MEMBER && memberId != context.topology().getMemberId())
                 .boxed()
                 .toList();
     }
@@ -131,8 +131,12 @@ final class ShardCopy {
     private void comparePageIfListed(boolean isOverdue) {
         Shard record = getRecord();
         List<Integer> unansweredIds = listUnansweredSources();
-        boolean isLastResort = record.getIsRecovering() && unansweredIds.isEmpty();
-        if (listingsBySite.size() < ShardRecords.getMajority(record) && !isLastResort) {
+        boolean isLastResort = record.getIsRecovering()
+                && unansweredIds.stream().allMatch(memberId -> isAbsentJoiner(memberId, isOverdue));
+        long completeCount = listingsBySite.values().stream()
+                .filter(listing -> holdsVotes(listing.source().getMemberId()))
+                .count();
+        if (completeCount < ShardRecords.getMajority(record) && !isLastResort) {
             return;
         }
         if (isOverdue) {
@@ -148,6 +152,16 @@ final class ShardCopy {
         CopyPage listedPage = new CopyPage(context, shard, listings, isLastResort);
         page = listedPage;
         listedPage.loadReplicas(() -> continuePage(listedPage));
+    }
+
+    /** Returns whether the member has every vote of its site, which a joining member does not. */
+    private boolean holdsVotes(int memberId) {
+        return ShardRecords.countSources(getRecord(), id -> id == memberId) > 0;
+    }
+
+    /** A recovery does not wait for a joining member that is down, which may never have started. */
+    private boolean isAbsentJoiner(int memberId, boolean isOverdue) {
+        return !holdsVotes(memberId) && (isOverdue || copier.isSilentSource(memberId)) && copier.isUnreachable(memberId);
     }
 
     private void continuePage(CopyPage current) {

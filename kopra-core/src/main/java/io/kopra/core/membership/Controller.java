@@ -35,13 +35,18 @@ final class Controller {
     /** Each map goes to every node, so changes wait for this time, and share one. */
     private long nextUpdateNanos;
 
+    /** When a restarted node next tries to read the map; never once it has. */
+    private long restartReadNanos;
+
     Controller(NodeContext context, MapStore store, Membership.Sender sender) {
         this.context = context;
         this.store = store;
+        restartReadNanos = context.incarnation() > 1 ? 0 : Long.MAX_VALUE;
         monitor = new MemberMonitor(context, sender);
     }
 
     void runTick() {
+        readMapAfterRestart();
         if (!isController()) {
             monitor.resetViews();
             lookForActivation();
@@ -62,6 +67,20 @@ final class Controller {
             updateMap(this::planMap, false, _ -> {});
         }
         needsPlan = false;
+    }
+
+    /** The previous process may have committed a map, and stopped before it saved or sent it. */
+    private void readMapAfterRestart() {
+        if (context.getNowNanos() >= restartReadNanos
+                && context.detector().isHealthy()
+                && context.topology().getShardMap().getRecoveryMemberId() == ShardRecords.NO_MEMBER) {
+            restartReadNanos = Long.MAX_VALUE;
+            store.updateMap(UnaryOperator.identity(), error -> {
+                if (error != null) {
+                    restartReadNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
+                }
+            });
+        }
     }
 
     /** The map that gives the system shard its majority back may be committed, and lost with the node that adopted it. */

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
  * messages take the bulk lane, which both ends serve after live traffic.
  */
 public final class BackgroundRepair {
+    /** The cost of a change whose group needs no repair, relative to a repair's. */
+    private static final double REPEATED_CHANGE_WEIGHT = 0.125;
+
     private record Repair(WorkKind kind, long lastPosition, long startNanos) {}
 
     private final NodeContext context;
@@ -136,13 +139,15 @@ public final class BackgroundRepair {
         return count;
     }
 
-    /** Returns the part of {@code maxCount} that is left. */
+    /** Returns the part of {@code maxCount} that is left. A change that is already repaired counts as a fraction. */
     private int processBacklog(int maxCount) {
-        int count = maxCount;
-        for (; count > 0 && backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND); count--) {
+        double remainingCount = maxCount;
+        while (remainingCount > 0 && backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND)) {
+            int previousCount = countInFlight();
             backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
+            remainingCount -= countInFlight() > previousCount ? 1 : REPEATED_CHANGE_WEIGHT;
         }
-        return count;
+        return (int) remainingCount;
     }
 
     private int countInFlight() {

@@ -77,7 +77,8 @@ final class Controller {
             restartReadNanos = Long.MAX_VALUE;
             store.updateMap(UnaryOperator.identity(), error -> {
                 if (error != null) {
-                    restartReadNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
+                    restartReadNanos =
+                            context.getNowNanos() + context.getIntervals().leaseNanos();
                 }
             });
         }

@@ -108,7 +108,8 @@ final class ShardCopy {
         return IntStream.range(0, record.getMemberIdsCount())
                 .filter(site -> !listingsBySite.containsKey(site))
                 .map(site -> ShardRecords.getCopySourceId(record, site))
-                .filter(memberId -> memberId != ShardRecords.NO_MEMBER && memberId != context.topology().getMemberId())
+                .filter(memberId -> memberId != ShardRecords.NO_MEMBER
+                        && memberId != context.topology().getMemberId())
                 .boxed()
                 .toList();
     }
@@ -161,7 +162,9 @@ final class ShardCopy {
 
     /** A recovery does not wait for a joining member that is down, which may never have started. */
     private boolean isAbsentJoiner(int memberId, boolean isOverdue) {
-        return !holdsVotes(memberId) && (isOverdue || copier.isSilentSource(memberId)) && copier.isUnreachable(memberId);
+        return !holdsVotes(memberId)
+                && (isOverdue || copier.isSilentSource(memberId))
+                && copier.isUnreachable(memberId);
     }
 
     private void continuePage(CopyPage current) {

@@ -220,6 +220,33 @@ class DiskLossScenarioTest {
     }
 
     @Test
+    void recoveryCopiesTheRowsThatOnlyAJoiningMemberHolds() {
+        script.commitWrite(A);
+        script.runFor(2 * LEASE_NANOS);
+        script.getMachine(A).getData().wipeDisks().run();
+        script.runUntil(() -> script.getCounter(A, "copied_groups") > 0);
+        // A new member votes one lease duration after its copy, so A has the rows and is still joining.
+        script.runFor(LEASE_NANOS / 2);
+        List.of(B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        // After a restart, A repeats its copy, so it is still joining when B and C start theirs.
+        script.getMachine(A).killProcess().run();
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.changeMembership(
+                        D,
+                        MembershipChange.newBuilder()
+                                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(2, 3)))))
+                .isNull();
+        script.awaitSettledMembers();
+
+        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
+                .allMatch(shard -> shard.getRecoveryCount() == 1);
+        assertThat(List.of(A, B, C)).allMatch(site -> script.getCounter(site, "emptied_groups") == 0);
+        script.auditCluster();
+    }
+
+    @Test
     void receiverAppliesNewMessagesOfASenderWhosePositionsAreReused() {
         String receiverId = "led-by-d";
         script.commitWrites(D, List.of(receiverId), 1);

@@ -26,6 +26,7 @@ import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.workload.Action;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -182,6 +183,31 @@ class MembershipScenarioTest {
         long electionCount = script.getCounter(A, "elections");
         script.commitWrite(A);
         assertThat(script.getCounter(A, "elections")).isEqualTo(electionCount + 1);
+        script.auditCluster();
+    }
+
+    @Test
+    void acknowledgedChangeTakesEffectAlthoughItsNodeLosesPowerBeforeItSavesTheMap() {
+        Machine added = script.cluster.addMachine(A);
+        Machine issuer = script.getMachine(E);
+        Runnable deliverMaps = script.addRule(transmission -> {
+            if (transmission.getFrame().getShardMapVersion() > 1) {
+                transmission.dropFrame();
+            }
+        });
+        List<Runnable> heals = new ArrayList<>();
+        issuer.changeMembership(
+                MembershipChange.newBuilder().setAdd(added.createMember()).build(), error -> {
+                    assertThat(error).isNull();
+                    heals.add(issuer.getHardware().pause.addHold());
+                    heals.add(deliverMaps);
+                });
+        script.runUntil(() -> !heals.isEmpty());
+        heals.add(issuer.cutPower());
+        heals.forEach(Runnable::run);
+
+        script.runUntil(() -> script.getMachine(B).getStatus().getShardMapVersion() > 1);
+        script.awaitSettledMembers();
         script.auditCluster();
     }
 

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +29,7 @@ import java.util.concurrent.ThreadLocalRandom;
 record PortPlan(int advertisedBasePort, int basePort, boolean isFixed) {
     static final String HOST = "127.0.0.1";
 
-    // Below Linux's ephemeral ports, so that no outgoing connection takes the port of a node that is down.
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int MIN_CHOSEN_PORT = 10_000;
     private static final int MAX_CHOSEN_PORT = 32_767;
 
@@ -47,7 +49,10 @@ record PortPlan(int advertisedBasePort, int basePort, boolean isFixed) {
 
     static PortPlan chooseFreePlan(Topology topology) throws IOException {
         int portCount = countPorts(topology);
-        int rangeCount = (MAX_CHOSEN_PORT - MIN_CHOSEN_PORT - portCount) / RANGE_ALIGNMENT;
+        // Below the ephemeral ports if there is room, so that no outgoing connection takes the port of a node that is down.
+        int lowerCount = (readFirstEphemeralPort() - 1 - MIN_CHOSEN_PORT - portCount) / RANGE_ALIGNMENT;
+        int maxCount = (MAX_CHOSEN_PORT - MIN_CHOSEN_PORT - portCount) / RANGE_ALIGNMENT;
+        int rangeCount = lowerCount > 0 ? Math.min(lowerCount, maxCount) : maxCount;
         for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
             int basePort = MIN_CHOSEN_PORT + ThreadLocalRandom.current().nextInt(rangeCount) * RANGE_ALIGNMENT;
             PortPlan plan = new PortPlan(basePort, basePort, false);
@@ -59,6 +64,12 @@ record PortPlan(int advertisedBasePort, int basePort, boolean isFixed) {
                 "PORT_IN_USE",
                 "No %d consecutive ports from %d to %d are free"
                         .formatted(portCount, MIN_CHOSEN_PORT, MAX_CHOSEN_PORT));
+    }
+
+    private static int readFirstEphemeralPort() throws IOException {
+        // The file answers only its first read, which must therefore take the whole line.
+        String range = Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst();
+        return Integer.parseInt(range.split("\\s+", -1)[0]);
     }
 
     /** Returns this plan if its ports are free, and otherwise one that listens elsewhere. */

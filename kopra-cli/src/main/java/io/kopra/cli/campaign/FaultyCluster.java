@@ -84,6 +84,10 @@ final class FaultyCluster {
     /** Replaces the partition. No sides means no partition. */
     synchronized void setPartition(List<List<String>> newSides, boolean isNewOneWay)
             throws IOException, InterruptedException {
+        if (isOneWay && !sides.isEmpty()) {
+            // A majority may have accepted a write, and the proxy now delivers its held replies, even from killed nodes.
+            sites.forEach(this::endOutage);
+        }
         sides = List.of();
         updateOutages();
         cluster.partitionSites(newSides, isNewOneWay);
@@ -135,9 +139,16 @@ final class FaultyCluster {
         for (String site : sites) {
             if (!reachability.mayReachMajority(site)) {
                 outageStartNanosBySite.putIfAbsent(site, nowNanos);
-            } else if (outageStartNanosBySite.containsKey(site)) {
-                history.appendEvent(new Outage(site, outageStartNanosBySite.remove(site), nowNanos));
+            } else {
+                endOutage(site);
             }
+        }
+    }
+
+    private void endOutage(String site) {
+        Long startNanos = outageStartNanosBySite.remove(site);
+        if (startNanos != null) {
+            history.appendEvent(new Outage(site, startNanos, history.getNowNanos()));
         }
     }
 }

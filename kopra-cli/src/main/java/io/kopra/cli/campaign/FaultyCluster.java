@@ -85,7 +85,8 @@ final class FaultyCluster {
     synchronized void setPartition(List<List<String>> newSides, boolean isNewOneWay)
             throws IOException, InterruptedException {
         if (isOneWay && !sides.isEmpty()) {
-            // A majority may have accepted a write, and the proxy now delivers its held replies, even from killed nodes.
+            // A majority may have accepted a write, and the proxy now delivers its held replies, even from killed
+            // nodes.
             sites.forEach(this::endOutage);
         }
         sides = List.of();

@@ -49,7 +49,8 @@ record PortPlan(int advertisedBasePort, int basePort, boolean isFixed) {
 
     static PortPlan chooseFreePlan(Topology topology) throws IOException {
         int portCount = countPorts(topology);
-        // Below the ephemeral ports if there is room, so that no outgoing connection takes the port of a node that is down.
+        // Below the ephemeral ports if there is room, so that no outgoing connection takes the port of a node that is
+        // down.
         int lowerCount = (readFirstEphemeralPort() - 1 - MIN_CHOSEN_PORT - portCount) / RANGE_ALIGNMENT;
         int maxCount = (MAX_CHOSEN_PORT - MIN_CHOSEN_PORT - portCount) / RANGE_ALIGNMENT;
         int rangeCount = lowerCount > 0 ? Math.min(lowerCount, maxCount) : maxCount;

@@ -155,6 +155,23 @@ The stall exceeds 3 s only under load: it was 2.2 to 2.4 s at 3,000 and 5,000 a 
 all need an election, mostly at one successor. The other groups' figure includes the busy groups that the site read locally,
 which do wait for its leases; the benchmark does not tell them apart.
 
+### Two of those suspects, tried
+
+Two clusters ran at once, each on 16 vCPUs, and swapped them for the second round: five nodes, 300,000 groups, `mail` at 36,000 a
+second, a cut of 100 s. The variant counted a repeated change as an eighth of a repair, and read the lists that precede a grant
+at 50,000 changes a second in place of 384 in every iteration.
+
+| | Catch-up | In budget meanwhile | Failed calls | Stall at the cut |
+|---|---|---|---|---|
+| Before | 29 s, 28 s | 83.7%, 87.1% | 0, 0 | 4.5 s, 3.2 s |
+| Variant | 13 s, 21 s | 88.5%, 75.3% | 0, 3,322 | 4.3 s, 3.3 s |
+| The weight alone, one run beside a build | 14 s | 91.0% | 4,297 | Counted as 10 s, because calls failed |
+
+The weight shortens the end of a catch-up, where most changes are repeats, and stays. Pacing the lists made the first seconds better
+in one round and worse in the other, so it was dropped. A profile of the returning node over its first 9 s does not support that
+suspect either: the lists are under 2% of its samples. The JIT compiler has 19%, the event loop 18%, and store writes 14%
+(speed.md has the compiler's part).
+
 ## Half-accepted positions
 
 Plain kills leave only the positions in flight, a few hundred each, so 100,000 would take 20 minutes or more. The campaign first

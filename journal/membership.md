@@ -113,3 +113,15 @@ member and later voters hold. Each variant ran up to 1,200 random seeds.
 
 Random faults rarely keep a position undecided, or a node uninformed, for the several lease durations that a replacement
 takes. The six scripted tests hold that state on purpose; four of them were added after the first misses.
+
+## Two faults that 100,000 seeds found
+
+**A recovery ignored joining members** (seed 1053938 at bff19e9). A wiped node had finished its copy, and the map that made it a voter
+was lost with the next disk. The recovery listed only voters and former voters, so it emptied a group whose rows that node still
+had, and the two full replicas differed from then on. In a recovery, joining members are now sources too. They do not count toward
+the majority that ends the listing early. Restarting every join from nothing would also have made the replicas agree, by throwing the
+rows away. The copy does not wait for a joining member that is down, because a lost node's replacement may never start; the command
+requires every other node to be reachable, but one that fails during the copy can still cause this, until the scrubber finds it.
+
+**A committed map that nobody read** (seed 1020252). A node committed a map, acknowledged the command, and lost power before it had
+saved or sent it. Nothing reads the system group in a quiet cluster. A restarted node now reads it once.

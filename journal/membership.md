@@ -123,5 +123,9 @@ the majority that ends the listing early. Restarting every join from nothing wou
 rows away. The copy does not wait for a joining member that is down, because a lost node's replacement may never start; the command
 requires every other node to be reachable, but one that fails during the copy can still cause this, until the scrubber finds it.
 
+My first version asked at each comparison whether a listing's source held its site's votes. If the site had moved to another member
+meanwhile, the listing stopped counting and the site was never asked again, so an ordinary join hung: four of the next 100,000 seeds,
+and none of my 4,000. It is now decided when the listing arrives.
+
 **A committed map that nobody read** (seed 1020252). A node committed a map, acknowledged the command, and lost power before it had
 saved or sent it. Nothing reads the system group in a quiet cluster. A restarted node now reads it once.

@@ -16,6 +16,7 @@ import io.kopra.core.proto.PullGroups;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.transaction.StoredMessages;
 import java.util.Comparator;
 import java.util.List;
@@ -37,6 +38,10 @@ final class ShardCopy {
     private final int shard;
     private final long joinEpoch;
     private final Map<Integer, CopyPage.Listing> listingsBySite = new TreeMap<>();
+
+    /** The sites whose listing has all of their votes. Decided on arrival, because a site's member may change later. */
+    private int completeSites;
+
     private ByteString startKey;
     private long requestId;
     private long sentNanos;
@@ -84,6 +89,7 @@ final class ShardCopy {
         }
         requestId = copier.createRequestId();
         listingsBySite.clear();
+        completeSites = 0;
         pullCount = 0;
         requestListings();
         comparePageIfListed(false);
@@ -120,6 +126,10 @@ final class ShardCopy {
         }
         if (reply.hasHeaderPage() && page == null) {
             boolean isVoter = ShardRecords.getVoterId(getRecord(), source.getSite()) == source.getMemberId();
+            if (!listingsBySite.containsKey(source.getSite())
+                    && (!getRecord().getIsRecovering() || holdsVotes(source.getMemberId()))) {
+                completeSites |= SiteSets.of(source.getSite());
+            }
             listingsBySite.putIfAbsent(source.getSite(), new CopyPage.Listing(source, isVoter, reply.getHeaderPage()));
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
             comparePageIfListed(false);
@@ -134,10 +144,7 @@ final class ShardCopy {
         List<Integer> unansweredIds = listUnansweredSources();
         boolean isLastResort = record.getIsRecovering()
                 && unansweredIds.stream().allMatch(memberId -> isAbsentJoiner(memberId, isOverdue));
-        long completeCount = listingsBySite.values().stream()
-                .filter(listing -> holdsVotes(listing.source().getMemberId()))
-                .count();
-        if (completeCount < ShardRecords.getMajority(record) && !isLastResort) {
+        if (SiteSets.countSites(completeSites) < ShardRecords.getMajority(record) && !isLastResort) {
             return;
         }
         if (isOverdue) {

@@ -126,7 +126,12 @@ and nine campaigns on the commits before it had had none.
 **The same seeds on e46ceb2**, with those fixes, had no wrong result and five stalls. Four (1023236, 1044236, 1097413, 1098216)
 were a join that never ended. That was a regression in 2c30269: a listing stopped counting when its source's site moved to another
 member, and that site was not asked again. I had read that change and missed it. 4fdc9fe fixes all four; it has no scripted test. The fifth, 1050487, is an election livelock:
-two sites took one group from each other for 1,600 rounds, in a cluster with no fault left. Its cause was not traced.
+two sites took one group from each other for 1,600 rounds, in a cluster with no fault left. It is open.
+
+In its trace, the committed placement has the full sites a and b, and the tail makes c the home. `LeaderChoice.canTakeBack` uses
+the tail's placement, so c elects itself; `chooseLeaderSite` uses the committed one, so b does. No call for the group is forwarded in
+the last second, so both have writes of their own, and the write path elects with no back-off. Neither lets the other commit the
+tail. The candidate fix is to use the committed placement in both. It was not tried.
 
 **Forty campaigns of 400 s on bff19e9**: 18 were clean, 19 reported violations and 3 aborted (4.5 million operations, 3,382 faults).
 
@@ -137,7 +142,7 @@ two sites took one group from each other for 1,600 rounds, in a cluster with no 
   kill of the other two, and all were acknowledged in one instant, together with held reads. They are in the final lists. The flap
   must have been one-way, which the log does not record: a majority accepted the writes, and the proxy delivered its held replies
   after the senders had died. The check was wrong, and an outage now ends with a one-way partition. A write that spans that moment
-  is no longer judged.
+  is no longer judged. The model that leads the project reviewed this replacement and accepted it.
 
 Twenty campaigns of 380 s on e46ceb2, still without those two corrections, repeated this: 13 were clean, the other 7 had 45
 `NO_CRASH` for ports in use, and two of them one `MAJORITY` each, both where a flapping partition met the kill of a majority. With the

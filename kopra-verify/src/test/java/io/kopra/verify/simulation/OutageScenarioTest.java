@@ -201,12 +201,16 @@ class OutageScenarioTest {
         Runnable heal = script.isolateSites(B, C);
         script.commitWrite(A);
         script.runFor(5 * LEASE_NANOS);
-        script.getMachine(A).cutPower();
-        script.getMachine(D).cutPower();
+        List<Runnable> restarts = List.of(
+                script.getMachine(A).getData().wipeDisks(),
+                script.getMachine(D).getData().wipeDisks());
         heal.run();
         assertThat(script.readCount(GROUP_ID, B)).isEqualTo(1);
         assertThat(script.getCounter(B, "learned_entries") + script.getCounter(C, "learned_entries"))
                 .isPositive();
+        restarts.forEach(Runnable::run);
+        script.awaitSettledMembers();
+        script.auditCluster();
     }
 
     @Test

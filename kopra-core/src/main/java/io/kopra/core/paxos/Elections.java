@@ -37,19 +37,22 @@ public final class Elections {
     private final NodeContext context;
     private final Replicator replicator;
     private final LeaseHolder leases;
+    private final ElectionBackoff backoff;
     private final ActiveGroups<Election> elections = new ActiveGroups<>();
 
     public Elections(NodeContext context, Replicator replicator, LeaseHolder leases) {
         this.context = context;
         this.replicator = replicator;
         this.leases = leases;
+        backoff = new ElectionBackoff(context);
     }
 
     /** Tries to become the group's leader, unless this node is it or is already trying. The replica must have rows. */
     public void startElection(Replica replica, boolean expectsWrite) {
-        if (context.isLeading(replica) || isRunning(replica)) {
+        if (context.isLeading(replica) || isPending(replica)) {
             return;
         }
+        backoff.recordElection(replica);
         VoterSet voters = context.getVoters(replica);
         int round = replica.getPromisedBallot().getRound();
         if (canResumeRound(replica, voters)) {
@@ -80,6 +83,11 @@ public final class Elections {
                 && replica.getMark() == null
                 && SiteSets.contains(replica.getState().getPlacement().getReaderSites(), context.getSite())
                 && leases.hasFencingMajorityGrant(voters);
+    }
+
+    /** Returns whether this node is in an election, or waits before it may start another. */
+    public boolean isPending(Replica replica) {
+        return isRunning(replica) || (!context.isLeading(replica) && backoff.isWaiting(replica));
     }
 
     public boolean isRunning(Replica replica) {

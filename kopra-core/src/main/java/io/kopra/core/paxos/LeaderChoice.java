@@ -26,6 +26,7 @@ public final class LeaderChoice {
         Placement placement = replica.getLatestPlacement();
         return Placements.isAssigned(placement)
                 && placement.getHomeSite() == context.getSite()
+                && Placements.isRowSite(getLeadingPlacement(replica), context.getSite())
                 && replica.hasRows()
                 && replica.getMark() == null
                 && !context.isDiskFull()
@@ -43,9 +44,7 @@ public final class LeaderChoice {
         if (!replica.hasRows()) {
             liveSites = SiteSets.remove(liveSites, ownSite);
         }
-        // A placement in the tail may never commit, and may name only sites that have no rows yet.
-        Placement committed = replica.getState().getPlacement();
-        Placement placement = Placements.isAssigned(committed) ? committed : replica.getLatestPlacement();
+        Placement placement = getLeadingPlacement(replica);
         boolean isAssigned = Placements.isAssigned(placement);
         int candidates = preferSites(liveSites, isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL);
         candidates = preferSites(candidates, voters.getWritableSites(context.isDiskFull()));
@@ -76,6 +75,12 @@ public final class LeaderChoice {
         return site != context.getSite() && promised.getRound() > 0 && SiteSets.contains(otherSites, promised.getSite())
                 ? promised.getSite()
                 : site;
+    }
+
+    /** A placement in the tail may never commit, and may name only sites that have no rows yet. */
+    private static Placement getLeadingPlacement(Replica replica) {
+        Placement committed = replica.getState().getPlacement();
+        return Placements.isAssigned(committed) ? committed : replica.getLatestPlacement();
     }
 
     private static int preferSites(int candidates, int preferredSites) {

@@ -21,6 +21,12 @@ public final class Activity {
     /** The earliest time of the next election that a repair starts. */
     public long nextElectionNanos;
 
+    /** The commit position at this node's last election, and how many it has started there. */
+    public long electionCommitPosition;
+
+    public int electionCount;
+    /** The earliest time of another election at {@link #electionCommitPosition}. */
+    public long backoffEndNanos;
     /** The replica is in the queue of those that are checked for overdue work. */
     public boolean isAwaitingCheck;
 

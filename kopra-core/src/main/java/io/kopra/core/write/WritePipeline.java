@@ -103,7 +103,7 @@ public final class WritePipeline {
     /** Moves the group's writes through every stage that the replica's state now allows. */
     public void advanceWrites(Replica replica) {
         WriteQueue queue = queues.findState(replica);
-        if (queue == null || (queue.ballot == null && elections.isRunning(replica))) {
+        if (queue == null || (queue.ballot == null && elections.isPending(replica))) {
             return;
         }
         if (queue.ballot == null) {

@@ -20,6 +20,7 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.proto.Frame;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.workload.Action;
 import io.kopra.verify.simulation.workload.ActionRegistry;
@@ -28,6 +29,7 @@ import io.kopra.verify.simulation.workload.SimulatedClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -107,6 +109,31 @@ class CommitScenarioTest {
                 .hasSizeLessThanOrEqualTo(5 * 4)
                 .endsWith(D);
         script.auditCluster();
+    }
+
+    @Test
+    void commitsWhileTwoCandidatesCannotHearEachOther() {
+        script.isolateSites(A);
+        Set<Integer> candidateIds = Set.of(
+                script.getMachine(B).getData().getMemberId(),
+                script.getMachine(C).getData().getMemberId());
+        script.addRule(transmission -> {
+            Frame frame = transmission.getFrame();
+            if (candidateIds.containsAll(List.of(frame.getSenderMemberId(), frame.getReceiverMemberId()))) {
+                transmission.dropFrame();
+            }
+        });
+        script.runFor(2 * LEASE_NANOS);
+
+        List<PendingResponse> writes = new ArrayList<>();
+        for (int index = 0; index < 1_000; index++) {
+            writes.add(script.execute(index % 2 == 0 ? B : C, script.createWrite(GROUP_ID)));
+            script.runFor(LEASE_NANOS / 200);
+        }
+
+        assertThat(writes.subList(0, 100)).anyMatch(PendingResponse::isAnswered);
+        assertThat(script.getCounter(B, "elections")).isLessThan(40);
+        script.awaitSuccesses(writes);
     }
 
     @Test

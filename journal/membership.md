@@ -120,8 +120,7 @@ takes. The six scripted tests hold that state on purpose; four of them were adde
 was lost with the next disk. The recovery listed only voters and former voters, so it emptied a group whose rows that node still
 had, and the two full replicas differed from then on. In a recovery, joining members are now sources too. They do not count toward
 the majority that ends the listing early. Restarting every join from nothing would also have made the replicas agree, by throwing the
-rows away. The copy does not wait for a joining member that is down, because a lost node's replacement may never start; the command
-requires every other node to be reachable, but one that fails during the copy can still cause this, until the scrubber finds it.
+rows away. That copy did not wait for a joining member that was down, which the next section corrects.
 
 My first version asked at each comparison whether a listing's source held its site's votes. If the site had moved to another member
 meanwhile, the listing stopped counting and the site was never asked again, so an ordinary join hung: four of the next 100,000 seeds,
@@ -129,3 +128,23 @@ and none of my 4,000. It is now decided when the listing arrives.
 
 **A committed map that nobody read** (seed 1020252). A node committed a map, acknowledged the command, and lost power before it had
 saved or sent it. Nothing reads the system group in a quiet cluster. A restarted node now reads it once.
+
+## Replicas must agree on what a recovery gives up
+
+Giving a group old rows, or none, is the one decision that no log entry records. Each joining member made it alone. Listing the ways
+in which two of them could decide differently gave four, of which only the first was known:
+
+| Way | Rule now |
+|---|---|
+| A joining member with the only rows is down during the copy, and returns with them | It is waited for. The stand-in for a lost node, which may never start, is marked vacant in the map and is not |
+| A site has a former voter and a joining member, and only the former was asked | Sources are members, not sites |
+| One joining member copies old rows from another, which then drops them when it skips ahead | Only the joining member with the lowest id may give up rows, on listings from one epoch. The next one starts when it is a voter, and copies its result |
+| A majority serves writes again while the last member copies. A witness is listed after the full replicas, its stable position is above theirs, and the rows look lost | Rows count as lost only against a stable position from an earlier listing |
+
+Rejected: recording the decision in the group's state and comparing it between replicas needs a new message and a repair rule for
+a case that only an operator's command reaches. Never using old rows is simpler, but empties a mailbox that lacks only its last
+commits.
+
+The simulator's seeds never lose a majority, since its model cannot say which commits may go. `RecoveryScenarioTest` does, under
+writes and further faults, and checks only that the sites agree. The earlier code failed 2 of its first 400 seeds, and the scripted
+case of the first row; this code passes 900. The second to fourth ways were found by reading, and have no test of their own.

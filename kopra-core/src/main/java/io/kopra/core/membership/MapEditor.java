@@ -55,7 +55,10 @@ final class MapEditor {
         members.remove(memberId);
     }
 
-    /** Replaces a member whose data is lost by {@code successor}, which joins each of its shards. */
+    /**
+     * Replaces a member whose data is lost by {@code successor}, which joins each of its shards. A successor with no
+     * admission token is vacant.
+     */
     void replaceLostMember(Member lost, Member.Builder successor) {
         int site = lost.getSite();
         int successorId = addMember(successor);
@@ -65,11 +68,13 @@ final class MapEditor {
             if (ShardRecords.isStoredBy(shard, site, lost.getMemberId())) {
                 int memberId = shard.getMemberIds(site);
                 int sourceId = ShardRecords.getSourceId(shard, site);
-                setMember(
-                        index,
-                        site,
-                        memberId == lost.getMemberId() ? successorId : memberId,
-                        createJoin(site, sourceId == lost.getMemberId() ? ShardRecords.NO_MEMBER : sourceId));
+                boolean isReplaced = memberId == lost.getMemberId();
+                Join.Builder join = createJoin(site, sourceId == lost.getMemberId() ? ShardRecords.NO_MEMBER : sourceId)
+                        .setIsVacant(
+                                isReplaced
+                                        ? successor.getAdmissionToken() == 0
+                                        : ShardRecords.streamJoinerIds(shard).noneMatch(id -> id == memberId));
+                setMember(index, site, isReplaced ? successorId : memberId, join);
             }
         }
     }
@@ -98,15 +103,11 @@ final class MapEditor {
         recoveryMemberId = memberId;
     }
 
-    private Join createJoin(int site, int formerMemberId) {
-        return Join.newBuilder()
-                .setSite(site)
-                .setEpoch(version)
-                .setFormerMemberId(formerMemberId)
-                .build();
+    private Join.Builder createJoin(int site, int formerMemberId) {
+        return Join.newBuilder().setSite(site).setEpoch(version).setFormerMemberId(formerMemberId);
     }
 
-    private void setMember(int index, int site, int memberId, @Nullable Join join) {
+    private void setMember(int index, int site, int memberId, Join.@Nullable Builder join) {
         Shard previous = shards.get(index);
         Shard.Builder shard = previous.toBuilder()
                 .setEpoch(version)

@@ -76,12 +76,23 @@ public final class ShardRecords {
     }
 
     /**
-     * Returns the member of {@code site} that joining members copy from, or {@link #NO_MEMBER}. In a recovery that includes
-     * a joining member, whose copy may hold the only rows that are left.
+     * Returns the members that joining members copy from. In a recovery that includes the joining members, whose copies may
+     * hold the only rows that are left.
      */
-    public static int getCopySourceId(Shard shard, int site) {
-        int sourceId = getSourceId(shard, site);
-        return sourceId == NO_MEMBER && shard.getIsRecovering() ? shard.getMemberIds(site) : sourceId;
+    public static IntStream streamCopySourceIds(Shard shard) {
+        IntStream sourceIds = IntStream.range(0, shard.getMemberIdsCount())
+                .map(site -> getSourceId(shard, site))
+                .filter(memberId -> memberId != NO_MEMBER);
+        return shard.getIsRecovering()
+                ? IntStream.concat(sourceIds, streamJoinerIds(shard)).distinct()
+                : sourceIds;
+    }
+
+    /** Returns the joining members that a node has been admitted as. */
+    public static IntStream streamJoinerIds(Shard shard) {
+        return shard.getJoinsList().stream()
+                .filter(join -> !join.getIsVacant())
+                .mapToInt(join -> shard.getMemberIds(join.getSite()));
     }
 
     /** Returns whether the member must keep the shard's data. */

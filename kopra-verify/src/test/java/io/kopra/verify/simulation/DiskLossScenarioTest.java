@@ -219,8 +219,9 @@ class DiskLossScenarioTest {
         assertThat(script.readCount(survivingGroupId, D)).isEqualTo(3);
     }
 
-    @Test
-    void recoveryCopiesTheRowsThatOnlyAJoiningMemberHolds() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryCopiesTheRowsThatOnlyAJoiningMemberHolds(boolean isJoinerCutOff) {
         script.commitWrite(A);
         script.runFor(2 * LEASE_NANOS);
         script.getMachine(A).getData().wipeDisks().run();
@@ -238,12 +239,36 @@ class DiskLossScenarioTest {
                         MembershipChange.newBuilder()
                                 .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(2, 3)))))
                 .isNull();
+        if (isJoinerCutOff) {
+            Runnable heal = script.isolateSites(A);
+            script.runFor(10 * LEASE_NANOS);
+            heal.run();
+        }
         script.awaitSettledMembers();
 
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
                 .allMatch(shard -> shard.getRecoveryCount() == 1);
         assertThat(List.of(A, B, C)).allMatch(site -> script.getCounter(site, "emptied_groups") == 0);
         script.auditCluster();
+    }
+
+    @Test
+    void recoveryDoesNotWaitForALostNodeThatNeverStartsAgain() {
+        script.commitWrites(D, List.of("led-by-d"), 3);
+        script.runFor(LEASE_NANOS);
+        script.isolateSites(A);
+        List.of(A, B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.changeMembership(
+                        D,
+                        MembershipChange.newBuilder()
+                                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3)))))
+                .isNull();
+
+        assertThat(script.readCount("led-by-d", B)).isEqualTo(3);
+        assertThat(script.commitWrite(B)).isEqualTo(2);
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,11 @@ final class CopyPage {
         @Nullable
         Replica replica;
 
+        /** This listing is the last one that is searched for the group's rows. */
+        boolean isLastResort;
+        /** No source has rows at a position that was already stable, so none ever will. */
+        boolean isLost;
+
         Group(int listingCount) {
             headers = new GroupHeader[listingCount];
             Arrays.fill(headers, GroupHeader.getDefaultInstance());
@@ -62,6 +68,17 @@ final class CopyPage {
             return position;
         }
 
+        int findRows(long minPosition) {
+            return findSource(header -> !header.getLacksRows() && header.getCommitPosition() >= minPosition);
+        }
+
+        int findLatestRows() {
+            return findRows(Arrays.stream(headers)
+                    .filter(header -> !header.getLacksRows())
+                    .mapToLong(GroupHeader::getCommitPosition)
+                    .reduce(1, Math::max));
+        }
+
         /** Returns the index of the first header that matches {@code filter}, or {@link #NO_SOURCE}. */
         int findSource(Predicate<GroupHeader> filter) {
             for (int index = 0; index < headers.length; index++) {
@@ -77,7 +94,6 @@ final class CopyPage {
 
     private final NodeContext context;
     private final List<Listing> listings;
-    private final boolean isLastResort;
     private final Map<String, Group> groups = new LinkedHashMap<>();
     private final ByteString nextKey;
     private int loadingCount;
@@ -85,12 +101,12 @@ final class CopyPage {
 
     /**
      * @param listings nearest source first
-     * @param isLastResort a majority is lost and these are all the sources, so rows that none has will never appear
+     * @param earlierStablePositions for each group whose rows this page may give up. Sources list at different
+     *     times, so only a position that was stable before all of these listings shows that a group's rows are lost.
      */
-    CopyPage(NodeContext context, int shard, List<Listing> listings, boolean isLastResort) {
+    CopyPage(NodeContext context, int shard, List<Listing> listings, Map<String, Long> earlierStablePositions) {
         this.context = context;
         this.listings = listings;
-        this.isLastResort = isLastResort;
         Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
         nextKey = listings.stream()
                 .map(listing -> listing.page().getNextKey())
@@ -106,6 +122,11 @@ final class CopyPage {
                 }
             }
         }
+        groups.forEach((groupId, group) -> {
+            Long stablePosition = earlierStablePositions.get(groupId);
+            group.isLastResort = stablePosition != null;
+            group.isLost = stablePosition != null && group.findRows(stablePosition) == NO_SOURCE;
+        });
     }
 
     static boolean isLogHigher(GroupHeader header, Mark logEnd) {
@@ -166,7 +187,7 @@ final class CopyPage {
                         .setLogEnd(replica.getLogEnd())
                         .setHasRows(replica.hasRows())
                         .setRequestsRows(mustHoldRows(group))
-                        .setAcceptsOldRows(isLastResort && findHigherLog(group) == NO_SOURCE)
+                        .setAcceptsOldRows(group.isLost && findHigherLog(group) == NO_SOURCE)
                         .build());
             }
         }
@@ -180,14 +201,12 @@ final class CopyPage {
         }
         long minPosition =
                 Math.max(group.getStablePosition(), group.getReplica().getCommitPosition());
-        int index = group.findSource(header -> !header.getLacksRows() && header.getCommitPosition() >= minPosition);
-        if (index != NO_SOURCE || !isLastResort) {
+        int index = group.findRows(minPosition);
+        if (index != NO_SOURCE || !group.isLastResort) {
             return index;
         }
         index = findHigherLog(group);
-        return index != NO_SOURCE
-                ? index
-                : group.findSource(header -> !header.getLacksRows() && header.getCommitPosition() > 0);
+        return index == NO_SOURCE && group.isLost ? group.findLatestRows() : index;
     }
 
     private static int findHigherLog(Group group) {
@@ -218,8 +237,14 @@ final class CopyPage {
     }
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
-    boolean hasAllRows() {
-        return isLastResort || groups.values().stream().noneMatch(this::lacksRows);
+    boolean canFinish() {
+        return groups.values().stream().allMatch(group -> group.isLastResort || !lacksRows(group));
+    }
+
+    Map<String, Long> collectStablePositions() {
+        Map<String, Long> positions = new HashMap<>();
+        groups.forEach((groupId, group) -> positions.put(groupId, group.getStablePosition()));
+        return positions;
     }
 
     /** Raises the promises, and lists each group to the peers that are not known to hold its log. */
@@ -257,7 +282,8 @@ final class CopyPage {
         if (group.getStablePosition() > replica.getStablePosition()) {
             replicas.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
         }
-        if (lacksRows(group)) {
+        // A group that lacks rows and is not lost gets them by an ordinary snapshot, once a source has caught up.
+        if (lacksRows(group) && group.isLost) {
             context.countEvent(EventCounts.Event.EMPTIED_GROUPS);
             GroupState.Builder state =
                     replica.getState().toBuilder().clearOutboxMessageCount().clearDeadLetterCount();

@@ -95,8 +95,9 @@ public final class CopySource {
     private boolean isSourceFor(Member joiner, CopyRequest request) {
         Shard shard = getShard(request);
         return ShardRecords.getJoinEpoch(shard, joiner.getSite(), joiner.getMemberId()) == request.getJoinEpoch()
-                && ShardRecords.getCopySourceId(shard, context.getSite())
-                        == context.topology().getMemberId();
+                && shard.getEpoch() >= request.getRecoveryEpoch()
+                && ShardRecords.streamCopySourceIds(shard)
+                        .anyMatch(memberId -> memberId == context.topology().getMemberId());
     }
 
     private Shard getShard(CopyRequest request) {

@@ -78,6 +78,7 @@ public final class ShardCopier {
             }
             return isObsolete;
         });
+        copies.values().forEach(ShardCopy::reviewEpoch);
         finishedCopies.entrySet().removeIf(copy -> copy.getValue().joinEpoch() != getJoinEpoch(copy.getKey()));
         copiedJoinEpochs.entrySet().removeIf(copy -> copy.getValue() != getJoinEpoch(copy.getKey()));
         waitingShards.clear();

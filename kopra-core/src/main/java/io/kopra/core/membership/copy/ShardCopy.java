@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The copy of one shard to this node, a page at a time. One request is in flight, so the receiver sets the pace. */
@@ -37,10 +36,15 @@ final class ShardCopy {
     private final ShardCopier copier;
     private final int shard;
     private final long joinEpoch;
-    private final Map<Integer, CopyPage.Listing> listingsBySite = new TreeMap<>();
+    private final Map<Integer, CopyPage.Listing> listingsByMemberId = new TreeMap<>();
 
     /** The sites whose listing has all of their votes. Decided on arrival, because a site's member may change later. */
     private int completeSites;
+
+    /** The shard's epoch when the page was started, if the shard was in a recovery; otherwise 0. */
+    private long recoveryEpoch;
+    /** In a recovery, the stable positions in an earlier listing of this page that did not yield all rows. */
+    private Map<String, Long> earlierStablePositions = Map.of();
 
     private ByteString startKey;
     private long requestId;
@@ -84,11 +88,13 @@ final class ShardCopy {
     }
 
     void startPage() {
+        deferredStep = null;
         if (deferIfBacklogged(this::startPage)) {
             return;
         }
         requestId = copier.createRequestId();
-        listingsBySite.clear();
+        recoveryEpoch = getRecoveryEpoch();
+        listingsByMemberId.clear();
         completeSites = 0;
         pullCount = 0;
         requestListings();
@@ -98,6 +104,18 @@ final class ShardCopy {
     private void restartPage() {
         releasePage();
         deferredStep = this::startPage;
+    }
+
+    /** Called for each new map. In a recovery, a page is listed and decided within one epoch. */
+    void reviewEpoch() {
+        if (recoveryEpoch != getRecoveryEpoch()) {
+            earlierStablePositions = Map.of();
+            restartPage();
+        }
+    }
+
+    private long getRecoveryEpoch() {
+        return getRecord().getIsRecovering() ? getRecord().getEpoch() : 0;
     }
 
     private void requestListings() {
@@ -110,11 +128,8 @@ final class ShardCopy {
     }
 
     private List<Integer> listUnansweredSources() {
-        Shard record = getRecord();
-        return IntStream.range(0, record.getMemberIdsCount())
-                .filter(site -> !listingsBySite.containsKey(site))
-                .map(site -> ShardRecords.getCopySourceId(record, site))
-                .filter(memberId -> memberId != ShardRecords.NO_MEMBER
+        return ShardRecords.streamCopySourceIds(getRecord())
+                .filter(memberId -> !listingsByMemberId.containsKey(memberId)
                         && memberId != context.topology().getMemberId())
                 .boxed()
                 .toList();
@@ -126,11 +141,11 @@ final class ShardCopy {
         }
         if (reply.hasHeaderPage() && page == null) {
             boolean isVoter = ShardRecords.getVoterId(getRecord(), source.getSite()) == source.getMemberId();
-            if (!listingsBySite.containsKey(source.getSite())
-                    && (!getRecord().getIsRecovering() || holdsVotes(source.getMemberId()))) {
+            if (recoveryEpoch == 0 || ShardRecords.getSourceId(getRecord(), source.getSite()) == source.getMemberId()) {
                 completeSites |= SiteSets.of(source.getSite());
             }
-            listingsBySite.putIfAbsent(source.getSite(), new CopyPage.Listing(source, isVoter, reply.getHeaderPage()));
+            listingsByMemberId.putIfAbsent(
+                    source.getMemberId(), new CopyPage.Listing(source, isVoter, reply.getHeaderPage()));
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
             comparePageIfListed(false);
         } else if (reply.hasChunk() && page != null && pull != null) {
@@ -142,9 +157,8 @@ final class ShardCopy {
     private void comparePageIfListed(boolean isOverdue) {
         Shard record = getRecord();
         List<Integer> unansweredIds = listUnansweredSources();
-        boolean isLastResort = record.getIsRecovering()
-                && unansweredIds.stream().allMatch(memberId -> isAbsentJoiner(memberId, isOverdue));
-        if (SiteSets.countSites(completeSites) < ShardRecords.getMajority(record) && !isLastResort) {
+        boolean canGiveUpRows = canGiveUpRows();
+        if (SiteSets.countSites(completeSites) < ShardRecords.getMajority(record) && !canGiveUpRows) {
             return;
         }
         if (isOverdue) {
@@ -153,25 +167,24 @@ final class ShardCopy {
             return;
         }
         VoterSet voters = Objects.requireNonNull(context.topology().findVoters(shard));
-        List<CopyPage.Listing> listings = listingsBySite.values().stream()
+        List<CopyPage.Listing> listings = listingsByMemberId.values().stream()
                 .sorted(Comparator.comparingInt(listing -> voters.getRoundTripMicros(
                         context.getSite(), listing.source().getSite())))
                 .toList();
-        CopyPage listedPage = new CopyPage(context, shard, listings, isLastResort);
+        CopyPage listedPage = new CopyPage(context, shard, listings, canGiveUpRows ? earlierStablePositions : Map.of());
         page = listedPage;
         listedPage.loadReplicas(() -> continuePage(listedPage));
     }
 
-    /** Returns whether the member has every vote of its site, which a joining member does not. */
-    private boolean holdsVotes(int memberId) {
-        return ShardRecords.countSources(getRecord(), id -> id == memberId) > 0;
-    }
-
-    /** A recovery does not wait for a joining member that is down, which may never have started. */
-    private boolean isAbsentJoiner(int memberId, boolean isOverdue) {
-        return !holdsVotes(memberId)
-                && (isOverdue || copier.isSilentSource(memberId))
-                && copier.isUnreachable(memberId);
+    /**
+     * Returns whether this node may decide that a group's rows are lost. Replicas would differ if two joining members
+     * decided differently, so one at a time does, and only on listings from every member that may hold data.
+     */
+    private boolean canGiveUpRows() {
+        int ownId = context.topology().getMemberId();
+        return recoveryEpoch != 0
+                && listUnansweredSources().isEmpty()
+                && ShardRecords.streamJoinerIds(getRecord()).allMatch(memberId -> memberId >= ownId);
     }
 
     private void continuePage(CopyPage current) {
@@ -181,11 +194,13 @@ final class ShardCopy {
             sourceId = next.source().getMemberId();
             attemptCount = 0;
             requestChunk(PullGroups.newBuilder().addAllGroups(next.groups()));
-        } else if (next != null || !current.hasAllRows()) {
+        } else if (next != null || !current.canFinish()) {
+            earlierStablePositions = canGiveUpRows() ? current.collectStablePositions() : Map.of();
             restartPage();
         } else {
             current.finishGroups(copier.getChangeLog());
             releasePage();
+            earlierStablePositions = Map.of();
             startKey = current.getNextKey();
             if (startKey.isEmpty()) {
                 copier.finishCopy(shard, joinEpoch, maxLeaseNanos);
@@ -255,7 +270,11 @@ final class ShardCopy {
     }
 
     private CopyRequest.Builder createRequest() {
-        return CopyRequest.newBuilder().setShard(shard).setJoinEpoch(joinEpoch).setRequestId(requestId);
+        return CopyRequest.newBuilder()
+                .setShard(shard)
+                .setJoinEpoch(joinEpoch)
+                .setRecoveryEpoch(recoveryEpoch)
+                .setRequestId(requestId);
     }
 
     private Shard getRecord() {

@@ -12,7 +12,6 @@ import io.kopra.bench.measure.Findings;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +30,6 @@ public final class GroupSweeper {
     /** Of each request. The load saturates the cluster, and its latency does not matter. */
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-    private static final Set<ErrorCode> OVERLOAD_CODES = Set.of(ErrorCode.OVERLOADED, ErrorCode.PROCEDURE_TIMEOUT);
     private static final Duration OVERLOAD_BACKOFF = Duration.ofMillis(500);
 
     /** After this many unreadable groups, the rest are reported without waiting for their timeouts. */
@@ -75,10 +73,7 @@ public final class GroupSweeper {
         });
     }
 
-    /**
-     * Repeats {@code action} for up to {@link #TIMEOUT} while a saturated node refuses it, which commits nothing. A sweep
-     * saturates the slowest node, and there the first call of a procedure can spend its time limit on loading classes.
-     */
+    /** Repeats {@code action} for up to {@link #TIMEOUT} while a saturated node refuses it, which commits nothing. */
     static void retryWhileOverloaded(Runnable action) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (true) {
@@ -87,7 +82,7 @@ public final class GroupSweeper {
                 return;
             } catch (KopraException | CompletionException exception) {
                 Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
-                if (!(cause instanceof KopraException failure && OVERLOAD_CODES.contains(failure.getCode()))
+                if (!(cause instanceof KopraException failure && failure.getCode() == ErrorCode.OVERLOADED)
                         || System.nanoTime() - deadlineNanos > 0) {
                     throw exception;
                 }

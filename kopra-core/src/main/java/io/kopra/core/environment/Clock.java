@@ -15,4 +15,7 @@ public interface Clock {
 
     /** Returns Unix time, which may step in either direction. Agreement and leases never use it. */
     long getWallMillis();
+
+    /** Returns the clock of the calling thread, for another thread to read. */
+    ThreadClock getThreadClock();
 }

@@ -19,7 +19,7 @@ final class DeliveryStream {
     private static final int MAX_WINDOW_MESSAGES = 1_024;
     private static final long MAX_WINDOW_BYTES = 2 << 20;
 
-    /** A stalled disk or process also causes timeouts, so one is not enough to make a dead letter. */
+    /** A handler may be slow only once, as while it initializes, so one timeout is not enough to make a dead letter. */
     private static final int MAX_HANDLER_TIMEOUTS = 3;
 
     private final String receiverGroupId;

@@ -94,6 +94,14 @@ public final class Evaluator {
                 && TransactionRecords.isNewest(new TransactionId(commit.getTransactionId()), state);
     }
 
+    /** Returns whether evaluating {@code call} may run a user's code. */
+    public static boolean mayRunProcedure(Call call) {
+        CommitRequest commit = call.getRequest().getCommit();
+        return commit.hasProcedureCall()
+                || commit.hasResolveDeadLetter()
+                || call.getDelivery().getMessage().hasProcedureCall();
+    }
+
     private static boolean isDeleteStep(Step step) {
         return step.hasMutation() && !step.getMutation().hasPut();
     }

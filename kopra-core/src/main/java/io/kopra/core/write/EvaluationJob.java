@@ -1,7 +1,10 @@
 package io.kopra.core.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.core.environment.ThreadClock;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
@@ -33,6 +36,9 @@ final class EvaluationJob {
     record Input(
             PendingCall call, Call extendedCall, @Nullable RequestError refusal) {}
 
+    /** {@code isStalled} says that the node is at fault, and not the write. */
+    record OverdueInput(int index, boolean isStalled) {}
+
     private final Evaluator evaluator;
     private final List<Input> inputs;
     private final RowView rows;
@@ -41,15 +47,17 @@ final class EvaluationJob {
     private final long maxBytes;
     private final Result[] results;
 
-    /** Publishes {@link #results}. -1 until the job starts. */
+    private @Nullable ThreadClock workerClock;
+
+    /** Publishes {@link #results} and {@link #workerClock}. -1 until the job starts. */
     private volatile int resultCount = -1;
 
     private volatile boolean isAbandoned;
 
     // Used by the event loop only.
     boolean isFinished;
-    private int observedCount = -1;
-    private long observedNanos;
+    private @Nullable EvaluationTimer timer;
+    private int timedIndex;
 
     /** {@code start.rows()} is {@code rows}, which lies under {@code overlay}. The job stops at {@code maxBytes} of entries. */
     EvaluationJob(
@@ -68,7 +76,8 @@ final class EvaluationJob {
         results = new Result[inputs.size()];
     }
 
-    EvaluationJob evaluateCalls() {
+    EvaluationJob evaluateCalls(ThreadClock workerClock) {
+        this.workerClock = workerClock;
         try (rows) {
             EvaluationContext context = start;
             long byteCount = 0;
@@ -122,14 +131,24 @@ final class EvaluationJob {
         return Arrays.asList(results).subList(0, Math.max(0, resultCount));
     }
 
-    /** Returns the index of the input that has been running for over {@code timeoutNanos}, or -1. Called periodically. */
-    int findOverdueInput(long nowNanos, long timeoutNanos) {
-        int count = resultCount;
-        if (count != observedCount) {
-            observedCount = count;
-            observedNanos = nowNanos;
+    /** Times the input that is being evaluated, and returns it if it must be abandoned. Called once per tick. */
+    @Nullable
+    OverdueInput findOverdueInput(long tickNanos, long timeoutNanos) {
+        int index = resultCount;
+        if (index < 0 || index == results.length) {
+            return null;
         }
-        return count < results.length && nowNanos - observedNanos > timeoutNanos ? count : -1;
+        if (timer == null || index != timedIndex) {
+            timer = new EvaluationTimer(
+                    requireNonNull(workerClock),
+                    Evaluator.mayRunProcedure(inputs.get(index).extendedCall()));
+            timedIndex = index;
+            return null;
+        }
+        EvaluationTimer.Status status = timer.sampleWorker(tickNanos, timeoutNanos);
+        return status == EvaluationTimer.Status.RUNNING
+                ? null
+                : new OverdueInput(index, status == EvaluationTimer.Status.STALLED);
     }
 
     void abandonJob() {

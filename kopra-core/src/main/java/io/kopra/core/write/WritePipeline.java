@@ -8,6 +8,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.paxos.Elections;
@@ -26,9 +27,11 @@ import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.transaction.EvaluationContext;
 import io.kopra.core.transaction.Evaluator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,10 +170,12 @@ public final class WritePipeline {
             }
         };
         Workers workers = context.runtime().environment().workers();
+        Clock clock = context.runtime().environment().clock();
+        Supplier<EvaluationJob> evaluation = () -> job.evaluateCalls(clock.getThreadClock());
         if (job.isShort()) {
-            workers.submitShortJob(job::evaluateCalls, onFinished);
+            workers.submitShortJob(evaluation, onFinished);
         } else {
-            workers.submitJob(job::evaluateCalls, onFinished);
+            workers.submitJob(evaluation, onFinished);
         }
     }
 
@@ -322,23 +327,33 @@ public final class WritePipeline {
     /** Abandons overdue procedures, and resumes the groups that wait for time or for the disk. Called once per tick. */
     public void retryWrites() {
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
-        long timeoutNanos =
-                context.runtime().settings().timing().procedureTimeout().toNanos();
         queues.visitStates((replica, queue) -> {
             EvaluationJob job = queue.job;
-            int overdueIndex =
-                    job == null || job.isFinished ? -1 : job.findOverdueInput(context.getNowNanos(), timeoutNanos);
-            if (job != null && overdueIndex >= 0 && queue.ballot != null && isLeadingIn(replica, queue.ballot)) {
-                job.abandonJob();
-                queue.overlay = null;
-                proposeResults(replica, queue, job, job.getResults().subList(0, overdueIndex));
-                queue.waitingCalls
-                        .remove()
-                        .sendError(
-                                ErrorCode.PROCEDURE_TIMEOUT,
-                                "The write ran for over %d ms".formatted(timeoutNanos / 1_000_000));
+            if (job != null && !job.isFinished && queue.ballot != null && isLeadingIn(replica, queue.ballot)) {
+                abandonIfOverdue(replica, queue, job);
             }
             context.replicas().markChanged(replica);
         });
+    }
+
+    private void abandonIfOverdue(Replica replica, WriteQueue queue, EvaluationJob job) {
+        Duration timeout = context.runtime().settings().timing().procedureTimeout();
+        EvaluationJob.OverdueInput input =
+                job.findOverdueInput(context.runtime().intervals().getTickNanos(), timeout.toNanos());
+        if (input == null) {
+            return;
+        }
+        job.abandonJob();
+        queue.overlay = null;
+        proposeResults(replica, queue, job, job.getResults().subList(0, input.index()));
+        PendingCall call = queue.waitingCalls.remove();
+        if (input.isStalled()) {
+            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+            call.refuseForNodeOverload("The write made no progress on the leader for %d ms"
+                    .formatted(EvaluationTimer.STALL_FACTOR * timeout.toMillis()));
+        } else {
+            call.sendError(
+                    ErrorCode.PROCEDURE_TIMEOUT, "The procedure ran for over %d ms".formatted(timeout.toMillis()));
+        }
     }
 }

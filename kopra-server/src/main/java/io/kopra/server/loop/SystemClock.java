@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.Clock;
+import io.kopra.core.environment.ThreadClock;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -52,5 +53,10 @@ public final class SystemClock implements Clock {
     @Override
     public long getWallMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public ThreadClock getThreadClock() {
+        return new SystemThreadClock(Thread.currentThread());
     }
 }

@@ -1,6 +1,7 @@
 package io.kopra.verify.simulation.cluster;
 
 import io.kopra.core.environment.Clock;
+import io.kopra.core.environment.ThreadClock;
 import java.util.concurrent.TimeUnit;
 
 /** The clocks of one machine, as functions of the true time. */
@@ -28,6 +29,22 @@ public final class SimulatedClock implements Clock {
     @Override
     public long getWallMillis() {
         return START_WALL_MILLIS + wallOffsetMillis + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos());
+    }
+
+    /** A simulated job runs in one step, so the event loop never sees its worker at work. */
+    @Override
+    public ThreadClock getThreadClock() {
+        return new ThreadClock() {
+            @Override
+            public long getCpuNanos() {
+                return 0;
+            }
+
+            @Override
+            public boolean isBlockedByJob() {
+                return false;
+            }
+        };
     }
 
     /** Sets the monotonic nanoseconds that pass in one true nanosecond. */

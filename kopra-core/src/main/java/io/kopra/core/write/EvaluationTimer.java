@@ -1,0 +1,46 @@
+package io.kopra.core.write;
+
+import io.kopra.core.environment.ThreadClock;
+
+/**
+ * Measures one write's evaluation, from one sample of its worker in each tick. The write is charged for its CPU time and
+ * for its own waits, and not for a node that is cold, saturated, paused or waiting for its disk
+ * (journal/procedure-timeout.md).
+ */
+final class EvaluationTimer {
+    enum Status {
+        RUNNING,
+        /** The write's own time exceeds the timeout. */
+        TIMED_OUT,
+        /** The node has kept the write from running for {@link #STALL_FACTOR} timeouts in a row. */
+        STALLED
+    }
+
+    static final int STALL_FACTOR = 5;
+
+    private final ThreadClock workerClock;
+    private final boolean runsProcedure;
+    private long lastCpuNanos;
+    private long chargedNanos;
+    private long stalledNanos;
+
+    /** Only a procedure can time out: the size limits bound the work of every other write. */
+    EvaluationTimer(ThreadClock workerClock, boolean runsProcedure) {
+        this.runsProcedure = runsProcedure;
+        this.workerClock = workerClock;
+        lastCpuNanos = workerClock.getCpuNanos();
+    }
+
+    /** Accounts for one tick. A tick that is late, as after a pause of the process, still counts as {@code tickNanos}. */
+    Status sampleWorker(long tickNanos, long timeoutNanos) {
+        long cpuNanos = workerClock.getCpuNanos();
+        long addedNanos = workerClock.isBlockedByJob() ? tickNanos : cpuNanos - lastCpuNanos;
+        lastCpuNanos = cpuNanos;
+        chargedNanos += addedNanos;
+        stalledNanos = addedNanos > 0 ? 0 : stalledNanos + tickNanos;
+        if (runsProcedure && chargedNanos > timeoutNanos) {
+            return Status.TIMED_OUT;
+        }
+        return stalledNanos > STALL_FACTOR * timeoutNanos ? Status.STALLED : Status.RUNNING;
+    }
+}

@@ -157,9 +157,7 @@ final class GroupHistory {
             Action action = getAction(Action.decodeActionId(deadLetter.getMessage()));
             queueChecker.consumeMessage(groupId, action);
             requireTrue(
-                    previous.state().getIsDeleted()
-                            || previous.isBlocked(action)
-                            || deadLetter.getError().getCode() == ErrorCode.PROCEDURE_TIMEOUT,
+                    previous.state().getIsDeleted() || previous.isBlocked(action),
                     "dead letter",
                     "Action %d became a dead letter of %s without a reason: %s",
                     action.id(),

@@ -192,6 +192,6 @@ public final class MachineData {
         return cluster.isRetiring(machine)
                 && (member == null || member.getState() == MemberState.LEAVING)
                 && shardMap.getShardsList().stream()
-                        .noneMatch(shard -> shard.getMemberIds(machine.getSite()) == getMemberId());
+                        .noneMatch(shard -> ShardRecords.getVoterId(shard, machine.getSite()) == getMemberId());
     }
 }

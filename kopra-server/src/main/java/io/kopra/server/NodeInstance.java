@@ -17,6 +17,7 @@ import io.kopra.server.service.AdminService;
 import io.kopra.server.service.KopraService;
 import io.kopra.server.service.RequestQueue;
 import io.kopra.server.service.RpcServer;
+import io.kopra.server.service.StatusCollector;
 import io.kopra.server.transport.PeerDialer;
 import io.kopra.server.transport.PeerNetwork;
 import io.kopra.server.transport.PeerService;
@@ -89,7 +90,7 @@ final class NodeInstance {
                     config.network().listenAddress(),
                     tls == null ? null : tls.getServerContext(),
                     resources.getIoThreads(),
-                    createServices());
+                    createServices(config));
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;
@@ -149,10 +150,14 @@ final class NodeInstance {
                 this::reportDataLoss);
     }
 
-    private RpcServer.Services createServices() {
+    private RpcServer.Services createServices(NodeConfig config) {
         return new RpcServer.Services(
                 new KopraService(loop, requests, monitor::getShardMap),
-                new AdminService(loop, node, this::readStatusWithUsage),
+                new AdminService(
+                        loop,
+                        node,
+                        this::readStatusWithUsage,
+                        new StatusCollector(config.network(), monitor::getShardMap)),
                 new PeerService(
                         loop, node::receiveFrame, () -> monitor.getShardMap().getClusterId(), traffic));
     }

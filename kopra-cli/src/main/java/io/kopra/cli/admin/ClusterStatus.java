@@ -40,7 +40,7 @@ public record ClusterStatus(
 
     public static ClusterStatus fetchStatus(AdminClient admin, ShardMap shardMap, Duration nodeTimeout)
             throws InterruptedException {
-        return NodeStatuses.fetchStatuses(admin, shardMap, nodeTimeout).summarizeCluster();
+        return NodeStatuses.collectStatuses(admin, shardMap, nodeTimeout).summarizeCluster();
     }
 
     static ClusterStatus summarizeCluster(ShardMap shardMap, List<NodeResult<NodeStatus>> results) {

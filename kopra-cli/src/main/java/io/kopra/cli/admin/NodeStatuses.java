@@ -10,13 +10,30 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 
 /** The answer of each member of {@code shardMap} to one status request. */
 public record NodeStatuses(ShardMap shardMap, List<NodeResult<NodeStatus>> results) {
-    /** Asks every member of {@code shardMap}, or of a newer map if one of them has it. */
+    /** Asks every member of {@code shardMap}, or of a newer map if one of them has it, over a connection to each. */
     public static NodeStatuses fetchStatuses(AdminClient admin, ShardMap shardMap, Duration nodeTimeout)
             throws InterruptedException {
-        List<NodeResult<NodeStatus>> results = admin.getStatuses(shardMap, nodeTimeout);
+        return fetchStatuses(admin, shardMap, nodeTimeout, map -> admin.getStatuses(map, nodeTimeout));
+    }
+
+    /** Like {@link #fetchStatuses}, with fewer connections. That is faster unless the caller polls, and so reuses them. */
+    static NodeStatuses collectStatuses(AdminClient admin, ShardMap shardMap, Duration nodeTimeout)
+            throws InterruptedException {
+        StatusTree tree = new StatusTree(admin, nodeTimeout, StatusTree.DEFAULT_MIN_BATCH_SIZE);
+        return fetchStatuses(admin, shardMap, nodeTimeout, tree::fetchStatuses);
+    }
+
+    private static NodeStatuses fetchStatuses(
+            AdminClient admin,
+            ShardMap shardMap,
+            Duration nodeTimeout,
+            Function<ShardMap, List<NodeResult<NodeStatus>>> askMembers)
+            throws InterruptedException {
+        List<NodeResult<NodeStatus>> results = askMembers.apply(shardMap);
         for (NodeResult<NodeStatus> result : results) {
             String failure = result.failure();
             if (failure != null && failure.startsWith(ErrorCode.PERMISSION_DENIED.name())) {
@@ -27,7 +44,7 @@ public record NodeStatuses(ShardMap shardMap, List<NodeResult<NodeStatus>> resul
                 try {
                     ShardMap newerMap = admin.fetchShardMap(result.member().getAddress(), nodeTimeout)
                             .get();
-                    return new NodeStatuses(newerMap, admin.getStatuses(newerMap, nodeTimeout));
+                    return new NodeStatuses(newerMap, askMembers.apply(newerMap));
                 } catch (ExecutionException _) {
                     // The node has just failed. The summary names the difference in versions.
                     break;

@@ -5,6 +5,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.CollectStatusesRequest;
+import io.kopra.api.proto.CollectStatusesResponse;
 import io.kopra.api.proto.DescribeReplicaRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetStatusRequest;
@@ -32,13 +34,15 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     private final EventLoop loop;
     private final Node node;
     private final Supplier<NodeStatus> statusReader;
+    private final StatusCollector statusCollector;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
 
     /** {@code statusReader} is called on the event loop. */
-    public AdminService(EventLoop loop, Node node, Supplier<NodeStatus> statusReader) {
+    public AdminService(EventLoop loop, Node node, Supplier<NodeStatus> statusReader, StatusCollector statusCollector) {
         this.loop = loop;
         this.node = node;
         this.statusReader = statusReader;
+        this.statusCollector = statusCollector;
     }
 
     @Override
@@ -60,6 +64,11 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
             System.gc();
         }
         runOnLoop(Priority.CONTROL, responses, onResult -> onResult.accept(statusReader.get()));
+    }
+
+    @Override
+    public void collectStatuses(CollectStatusesRequest request, StreamObserver<CollectStatusesResponse> responses) {
+        statusCollector.startCollection(request, (ServerCallStreamObserver<CollectStatusesResponse>) responses);
     }
 
     @Override

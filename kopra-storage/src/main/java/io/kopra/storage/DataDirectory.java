@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +24,9 @@ public final class DataDirectory implements Closeable {
     private static final String DATA_DIRECTORY = "data";
     private static final String SET_ASIDE_DIRECTORY = "set-aside";
     private static final String REASON_FILE = "REASON";
+
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     /** What a crash during the first start, or a new file system, leaves in an otherwise empty directory. */
     private static final Set<String> INITIAL_NAMES =
@@ -47,7 +52,8 @@ public final class DataDirectory implements Closeable {
         if (Files.exists(path) && !Files.isDirectory(path)) {
             throw new IOException("The data directory " + path + " is not a directory");
         }
-        Path realPath = DurableFiles.createDirectories(path.toAbsolutePath()).toRealPath();
+        Path realPath = DurableFiles.createDirectories(path.toAbsolutePath(), OWNER_ONLY)
+                .toRealPath();
         checkFormat(realPath);
         DataDirectory directory = lockDirectory(realPath);
         try {

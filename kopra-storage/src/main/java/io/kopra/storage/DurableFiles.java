@@ -7,6 +7,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,12 +27,12 @@ public final class DurableFiles {
         syncPath(directory);
     }
 
-    /** Creates an absolute {@code directory} and its missing ancestors, and returns it. */
-    static Path createDirectories(Path directory) throws IOException {
+    /** Creates an absolute {@code directory} with {@code attributes}, and its missing ancestors, and returns it. */
+    static Path createDirectories(Path directory, FileAttribute<?>... attributes) throws IOException {
         Path parent = directory.getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectories(parent);
-            Files.createDirectories(directory);
+            Files.createDirectories(directory, attributes);
             syncPath(parent);
         }
         return directory;

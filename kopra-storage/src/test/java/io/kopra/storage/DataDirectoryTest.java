@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +29,13 @@ class DataDirectoryTest {
         assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("it contains 'notes.txt'");
         assertThatThrownBy(() -> DataDirectory.open(file)).hasMessageContaining("is not a directory");
         assertThat(DurableFiles.listNames(path)).containsExactly("notes.txt");
+    }
+
+    @Test
+    void createsMissingDirectoryForItsOwnerOnly() throws IOException {
+        DataDirectory.open(path.resolve("a1")).close();
+        assertThat(Files.getPosixFilePermissions(path.resolve("a1")))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
 
     @Test

@@ -66,17 +66,15 @@ final class WriteSet {
 
     /** Returns, in key order, the last write to each key unless a later range delete covers it. */
     private List<PointWrite> computeSurvivingWrites() {
-        // The sort is stable, so the writes to one key stay in order.
-        pointWrites.sort((left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
+        PointWrite[] writes = sortPointWrites();
         List<RangeDelete> deletes = sortRangeDeletes();
         PriorityQueue<RangeDelete> startedDeletes =
                 new PriorityQueue<>(Comparator.comparingInt(RangeDelete::order).reversed());
-        List<PointWrite> survivors = new ArrayList<>(pointWrites.size());
+        List<PointWrite> survivors = new ArrayList<>(writes.length);
         int deleteIndex = 0;
-        for (int index = 0; index < pointWrites.size(); index++) {
-            PointWrite write = pointWrites.get(index);
-            if (index + 1 < pointWrites.size()
-                    && Arrays.equals(write.key(), pointWrites.get(index + 1).key())) {
+        for (int index = 0; index < writes.length; index++) {
+            PointWrite write = writes[index];
+            if (index + 1 < writes.length && Arrays.equals(write.key(), writes[index + 1].key())) {
                 continue;
             }
             while (deleteIndex < deletes.size()
@@ -94,6 +92,38 @@ final class WriteSet {
             }
         }
         return survivors;
+    }
+
+    /**
+     * Sorts by key, and keeps the writes to one key in order. The first pass sorts numbers that hold four key bytes and
+     * an index, which separates nearly all groups. Only the writes of one group are then compared as arrays.
+     */
+    private PointWrite[] sortPointWrites() {
+        long[] sortKeys = new long[pointWrites.size()];
+        Arrays.setAll(
+                sortKeys,
+                index -> (long) readSignedPrefix(pointWrites.get(index).key()) << Integer.SIZE | index);
+        Arrays.sort(sortKeys);
+        PointWrite[] writes = new PointWrite[sortKeys.length];
+        int runStart = 0;
+        for (int index = 0; index < writes.length; index++) {
+            writes[index] = pointWrites.get((int) sortKeys[index]);
+            if (index + 1 == writes.length || sortKeys[index] >> Integer.SIZE != sortKeys[index + 1] >> Integer.SIZE) {
+                Arrays.sort(
+                        writes, runStart, index + 1, (left, right) -> Arrays.compareUnsigned(left.key(), right.key()));
+                runStart = index + 1;
+            }
+        }
+        return writes;
+    }
+
+    /** Returns the first four bytes, padded with zeros, as a number whose signed order is their unsigned order. */
+    private static int readSignedPrefix(byte[] key) {
+        int prefix = 0;
+        for (int index = 0; index < Integer.BYTES; index++) {
+            prefix = prefix << Byte.SIZE | (index < key.length ? Byte.toUnsignedInt(key[index]) : 0);
+        }
+        return prefix ^ Integer.MIN_VALUE;
     }
 
     private List<RangeDelete> sortRangeDeletes() {

@@ -119,19 +119,23 @@ final class RocksOptions implements AutoCloseable {
         return hasPrefixFilter(table) ? options.useCappedPrefixExtractor(PREFIX_BYTES) : options;
     }
 
-    /** Writes spread over all groups, so leveled compaction would rewrite a whole level for every few flushes. */
+    /**
+     * Writes spread over all groups, so leveled compaction would rewrite a whole level for every few flushes. A merge
+     * takes at least eight runs, and no run that is larger than the newer ones together: that rewrites a third fewer
+     * keys than merges of four, and leaves two or three more runs for a read (journal/row-store.md).
+     */
     private ColumnFamilyOptions createUniversalOptions() {
         // The Java binding has no setter for max_read_amp, the number of sorted runs that forces a merge.
         // Each write is sorted, so an insert with a hint searches from the previous key, not from the skip list's top.
         return parseOptions(Map.of(
                         "compaction_options_universal",
-                        "{min_merge_width=4;size_ratio=20;max_read_amp=12;max_size_amplification_percent=200}",
+                        "{min_merge_width=8;size_ratio=0;max_read_amp=20;max_size_amplification_percent=200}",
                         "memtable_insert_with_hint_prefix_extractor",
                         "capped:1"))
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
                 .setLevel0FileNumCompactionTrigger(4)
-                .setLevel0SlowdownWritesTrigger(30)
-                .setLevel0StopWritesTrigger(40);
+                .setLevel0SlowdownWritesTrigger(38)
+                .setLevel0StopWritesTrigger(48);
     }
 
     /** Leveled, and compacts a new file at once if half of it, or of any 4,096 adjacent keys, is tombstones. */

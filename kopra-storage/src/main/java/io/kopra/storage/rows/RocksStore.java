@@ -325,12 +325,36 @@ public final class RocksStore implements OrderedStore, AutoCloseable {
         public void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor) {
             beginRead();
             try {
-                getTable(table)
-                        .scanRange(snapshot, new KeyRange(start.toByteArray(), end.toByteArray()), isReverse, visitor);
+                KeyRange range = new KeyRange(start.toByteArray(), end.toByteArray());
+                if (table == Table.ROWS && !range.isEmpty() && range.isWithinOnePrefix(RocksOptions.PREFIX_BYTES)) {
+                    scanGroupRows(range, isReverse, visitor);
+                } else {
+                    getTable(table).scanRange(snapshot, range, isReverse, visitor);
+                }
             } catch (RocksDBException e) {
                 throw reportReadFailure(e);
             } finally {
                 gate.exitGate();
+            }
+        }
+
+        /** Reads from the cache as far as it has the rows, continues in RocksDB, and then caches what it has read. */
+        private void scanGroupRows(KeyRange range, boolean isReverse, RowVisitor visitor) throws RocksDBException {
+            ScanRecorder recorder = new ScanRecorder(range, isReverse, visitor);
+            CachedRange cached = rowCache.findRange(range, isReverse, version);
+            KeyRange uncachedRange = range;
+            if (cached != null) {
+                uncachedRange = isReverse
+                        ? new KeyRange(range.start(), cached.getBounds().start())
+                        : new KeyRange(cached.getBounds().end(), range.end());
+                if (!cached.visitRows(range, isReverse, recorder) || uncachedRange.isEmpty()) {
+                    return;
+                }
+            }
+            getTable(Table.ROWS).scanRange(snapshot, uncachedRange, isReverse, recorder);
+            CachedRange visited = recorder.buildRange(version);
+            if (visited != null) {
+                rowCache.addRange(visited);
             }
         }
 

@@ -3,10 +3,11 @@ package io.kopra.storage.rows;
 import com.google.protobuf.ByteString;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest values of small rows that have been read, off the heap. A hit costs two cache misses, where a get in
+ * The latest values of small rows and short ranges that have been read, off the heap. A hit costs two cache misses, where a get in
  * RocksDB costs dozens (journal/row-cache.md).
  *
  * <p>Each write to the store has a <i>version</i>, and so has the snapshot after it. A cached row is the row's value in
@@ -52,15 +53,41 @@ final class RowCache implements AutoCloseable {
         }
     }
 
+    /** Returns a range in which a scan of {@code range} begins, as the snapshot of {@code version} has it, or null. */
+    @Nullable
+    CachedRange findRange(KeyRange range, boolean isReverse, long version) {
+        long hash = hashPrefix(range.start());
+        RowCacheSegment segment = selectSegment(hash);
+        synchronized (segment) {
+            CachedRange cached = segment.findRange(hash, bounds -> bounds.containsScanStart(range, isReverse));
+            return cached != null && cached.getVersion() <= version ? cached : null;
+        }
+    }
+
+    /** Like {@link #addRow}, for a range within one prefix. */
+    void addRange(CachedRange range) {
+        long hash = hashPrefix(range.getBounds().start());
+        RowCacheSegment segment = selectSegment(hash);
+        synchronized (segment) {
+            if (range.getVersion() == writeVersion) {
+                segment.putRange(hash, range);
+            }
+        }
+    }
+
     /** Applies the net effect of a write. One thread calls this, before it publishes the snapshot of {@code version}. */
     void applyWrite(long version, WriteSet.NetEffect effect) {
         writeVersion = version;
         effect.clearedRanges().forEach(this::removeRange);
-        for (WriteSet.PointWrite write : effect.pointWrites()) {
-            long hash = hashPrefix(write.key());
+        List<WriteSet.PointWrite> writes = effect.pointWrites();
+        for (int startIndex = 0, endIndex = 0; startIndex < writes.size(); startIndex = endIndex) {
+            long hash = hashPrefix(writes.get(startIndex).key());
+            do {
+                endIndex++;
+            } while (endIndex < writes.size() && hashPrefix(writes.get(endIndex).key()) == hash);
             RowCacheSegment segment = selectSegment(hash);
             synchronized (segment) {
-                segment.replaceRow(hash, write.key(), new CachedRow(version, write.value()));
+                segment.applyWrites(hash, version, writes.subList(startIndex, endIndex));
             }
         }
     }

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +97,58 @@ class RocksStoreTest {
         }
         oldSnapshot.close();
         assertThat(store.readStatistics().snapshotCount()).isEqualTo(1);
+    }
+
+    /** Scans of few groups repeat, so most begin in a cached range, while writes change those ranges. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void matchesSortedMapUnderRepeatedScansAndConcurrentWrites(long seed) throws Exception {
+        store.close();
+        store = RocksStore.open(directory.resolve("store"), StorageSettings.MIN_MEMORY_BYTES);
+        Map<ByteString, NavigableMap<ByteString, ByteString>> modelsByRound = new ConcurrentHashMap<>();
+        NavigableMap<ByteString, ByteString> rows = new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+        SplittableRandom random = new SplittableRandom(seed);
+        List<CompletableFuture<Void>> readers = new ArrayList<>();
+        for (int round = 0; round < 1_500; round++) {
+            List<StoreWrite> writes = new ArrayList<>();
+            for (int count = 0; count < 4; count++) {
+                ByteString key = createGroupRowKey(random.nextInt(2), random);
+                ByteString value = TestBatches.createValue(round, random.nextInt(random.nextInt(40) == 0 ? 9_000 : 60));
+                boolean isPut = random.nextInt(3) > 0;
+                rows.compute(key, (_, _) -> isPut ? value : null);
+                writes.add(isPut ? new StoreWrite.Put(Table.ROWS, key, value) : new StoreWrite.Delete(Table.ROWS, key));
+            }
+            modelsByRound.put(TestBatches.createKey(round), new TreeMap<>(rows));
+            writes.add(new StoreWrite.Put(Table.METADATA, ByteString.EMPTY, TestBatches.createKey(round)));
+            applyWrites(writes);
+            SplittableRandom readerRandom = random.split();
+            readers.add(CompletableFuture.runAsync(() -> compareGroupReads(readerRandom, modelsByRound)));
+            compareGroupReads(random, modelsByRound);
+        }
+        readers.forEach(CompletableFuture::join);
+    }
+
+    private void compareGroupReads(
+            SplittableRandom random, Map<ByteString, NavigableMap<ByteString, ByteString>> modelsByRound) {
+        try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+            NavigableMap<ByteString, ByteString> rows =
+                    modelsByRound.get(snapshot.getValue(Table.METADATA, ByteString.EMPTY));
+            for (int count = 0; count < 10; count++) {
+                int group = random.nextInt(2);
+                compareReads(
+                        random,
+                        snapshot,
+                        Table.ROWS,
+                        rows,
+                        createGroupRowKey(group, random),
+                        createGroupRowKey(group, random));
+            }
+        }
+    }
+
+    private static ByteString createGroupRowKey(int group, SplittableRandom random) {
+        return TestBatches.createValue(group, RocksOptions.PREFIX_BYTES)
+                .concat(createRandomKey(random, random.nextInt(4)));
     }
 
     @Test
@@ -317,16 +371,24 @@ class RocksStoreTest {
             ByteString start = prefix.concat(createRandomKey(random, random.nextInt(4)));
             ByteString end = (random.nextInt(4) == 0 ? createPrefix(random) : prefix)
                     .concat(createRandomKey(random, random.nextInt(4)));
-            boolean isReverse = random.nextBoolean();
-            int rowLimit = random.nextInt(1, 100);
-            NavigableMap<ByteString, ByteString> expectedRows = selectRange(model.get(table), start, end);
-
-            assertThat(snapshot.getValue(table, start))
-                    .isEqualTo(model.get(table).get(start));
-            assertThat(scanRows(snapshot, table, start, end, isReverse, rowLimit))
-                    .isEqualTo((isReverse ? expectedRows.descendingMap() : expectedRows)
-                            .entrySet().stream().limit(rowLimit).toList());
+            compareReads(random, snapshot, table, model.get(table), start, end);
         }
+    }
+
+    private static void compareReads(
+            SplittableRandom random,
+            StoreSnapshot snapshot,
+            Table table,
+            NavigableMap<ByteString, ByteString> rows,
+            ByteString start,
+            ByteString end) {
+        boolean isReverse = random.nextBoolean();
+        int rowLimit = random.nextInt(1, random.nextBoolean() ? 5 : 100);
+        NavigableMap<ByteString, ByteString> expectedRows = selectRange(rows, start, end);
+        assertThat(snapshot.getValue(table, start)).isEqualTo(rows.get(start));
+        assertThat(scanRows(snapshot, table, start, end, isReverse, rowLimit))
+                .isEqualTo((isReverse ? expectedRows.descendingMap() : expectedRows)
+                        .entrySet().stream().limit(rowLimit).toList());
     }
 
     private static List<Map.Entry<ByteString, ByteString>> scanRows(

@@ -42,6 +42,52 @@ class RowCacheTest {
         assertThat(cache.findRow(createKey(0), 1)).isNull();
     }
 
+    @Test
+    void answersGetsFromRangeAndKeepsItCurrent() {
+        cache.addRange(createRange(0, 2, 6, 3));
+        assertThat(cache.findRow(createKey(3), 0)).isEqualTo(new CachedRow(0, OLD_VALUE));
+        assertThat(cache.findRow(createKey(4), 0)).isEqualTo(new CachedRow(0, null));
+        assertThat(cache.findRow(createKey(6), 0)).isNull();
+
+        cache.applyWrite(1, createPut(4, NEW_VALUE));
+        assertThat(cache.findRow(createKey(4), 1)).isEqualTo(new CachedRow(1, NEW_VALUE));
+        assertThat(cache.findRange(createBounds(2, 6), false, 0)).isNull();
+    }
+
+    @Test
+    void findsRangeOnlyWhereScanBegins() {
+        cache.addRange(createRange(0, 2, 6, 3));
+        assertThat(cache.findRange(createBounds(0, 6), true, 0)).isNotNull();
+        assertThat(cache.findRange(createBounds(0, 6), false, 0)).isNull();
+        assertThat(cache.findRange(createBounds(2, 7), false, 0)).isNotNull();
+        assertThat(cache.findRange(createBounds(2, 7), true, 0)).isNull();
+        assertThat(cache.findRange(createBounds(0, 2), true, 0)).isNull();
+        assertThat(cache.findRange(createBounds(6, 7), false, 0)).isNull();
+    }
+
+    @Test
+    void ignoresRangeThatWasReadBeforeTheLatestWrite() {
+        cache.applyWrite(1, createPut(3, NEW_VALUE));
+        cache.addRange(createRange(0, 2, 6, 3));
+        assertThat(cache.findRange(createBounds(2, 6), false, 1)).isNull();
+    }
+
+    @Test
+    void dropsRangeThatOutgrowsItsLimit() {
+        cache.addRange(createRange(0, 2, 6, 3));
+        cache.applyWrite(1, createPut(4, ByteString.copyFrom(new byte[CachedRange.MAX_BYTES])));
+        assertThat(cache.findRange(createBounds(2, 6), false, 1)).isNull();
+    }
+
+    @Test
+    void keepsUsedRangeWhileOtherRowsOfItsGroupAreReadOnce() {
+        cache.addRange(createRange(0, 0, 1, 0));
+        for (int row = 1; row < ROWS_PER_GROUP; row++) {
+            cache.addRow(createKey(row), new CachedRow(0, OLD_VALUE));
+            assertThat(cache.findRange(createBounds(0, 1), false, 0)).isNotNull();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void matchesEverySnapshotUnderRandomWrites(long seed) {
@@ -75,7 +121,7 @@ class RowCacheTest {
             rows.keySet().removeIf(key -> key >= row && key < endRow);
             return new WriteSet.NetEffect(List.of(new KeyRange(createKey(row), createKey(endRow))), List.of());
         }
-        byte[] bytes = new byte[random.nextInt(random.nextInt(5) == 0 ? 2 * RowCacheSegment.MAX_RECORD_BYTES : 100)];
+        byte[] bytes = new byte[random.nextInt(random.nextInt(5) == 0 ? 2 * RowCacheSegment.MAX_ROW_BYTES : 100)];
         random.nextBytes(bytes);
         ByteString value = random.nextInt(8) == 0 ? null : ByteString.copyFrom(bytes);
         rows.put(row, value);
@@ -84,6 +130,17 @@ class RowCacheTest {
 
     private static WriteSet.NetEffect createPut(int row, ByteString value) {
         return new WriteSet.NetEffect(List.of(), List.of(new WriteSet.PointWrite(createKey(row), value, 0)));
+    }
+
+    private static CachedRange createRange(long version, int startRow, int endRow, int presentRow) {
+        return CachedRange.fromRows(
+                version,
+                createBounds(startRow, endRow),
+                List.of(Map.entry(ByteString.copyFrom(createKey(presentRow)), OLD_VALUE)));
+    }
+
+    private static KeyRange createBounds(int startRow, int endRow) {
+        return new KeyRange(createKey(startRow), createKey(endRow));
     }
 
     private static byte[] createKey(int row) {

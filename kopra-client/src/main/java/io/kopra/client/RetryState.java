@@ -32,6 +32,12 @@ public final class RetryState {
     /** A replacement id is this much newer than the group's floor, which rises while the retry is in flight. */
     private static final long ID_TIME_MARGIN_MILLIS = 5_000;
 
+    /**
+     * A node that reports an unknown outcome has usually lost the group's leader, which the next node may be. It
+     * reports a second one if the successor had not yet suspected that leader.
+     */
+    private static final int MAX_SAME_NODE_RESENDS = 2;
+
     private static final Response NO_RESPONSE =
             createErrorResponse(ErrorCode.UNAVAILABLE, "The timeout passed before a node answered");
 
@@ -39,6 +45,7 @@ public final class RetryState {
     private Request request;
     private Response response = NO_RESPONSE;
     private int responseRank = -1;
+    private int unknownOutcomeCount;
 
     /** A copy of the commit may have taken effect, or may still. */
     private boolean hasUndecidedCopy;
@@ -65,8 +72,9 @@ public final class RetryState {
         return switch (newResponse.getError().getCode()) {
             case STALE_POSITION, CONDITION_FAILED, PROCEDURE_FAILED, LIMIT_EXCEEDED, INVALID_REQUEST ->
                 finishDecided(newResponse);
-            // Permissions belong to a connection, so this refusal says nothing about a copy on another one.
-            case PERMISSION_DENIED -> finishWithResponse(newResponse);
+            // Without a position the refusal is the connection's, and says nothing about a copy on another one.
+            case PERMISSION_DENIED ->
+                newResponse.getPosition() > 0 ? finishDecided(newResponse) : finishWithResponse(newResponse);
             case NO_MAJORITY -> recordFailure(newResponse, 2, Step.TRY_NEXT_NODE);
             case UNAVAILABLE -> recordFailure(newResponse, 1, Step.TRY_NEXT_NODE);
             case OVERLOADED -> {
@@ -86,7 +94,11 @@ public final class RetryState {
                 hasUndecidedCopy ? finishWithResponse(newResponse) : replaceTransactionId(newResponse);
             case OUTCOME_UNKNOWN, ERROR_CODE_UNSPECIFIED, UNRECOGNIZED -> {
                 markCopyUndecided();
-                yield recordFailure(newResponse, 1, Step.TRY_NEXT_NODE);
+                unknownOutcomeCount++;
+                yield recordFailure(
+                        newResponse,
+                        1,
+                        unknownOutcomeCount <= MAX_SAME_NODE_RESENDS ? Step.BACK_OFF : Step.TRY_NEXT_NODE);
             }
         };
     }

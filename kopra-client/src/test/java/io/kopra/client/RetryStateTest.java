@@ -48,6 +48,23 @@ class RetryStateTest {
     }
 
     @Test
+    void permissionRefusalThatTheGroupRecordedResolvesALostCopy() {
+        state.handleLostResponse("connection reset");
+        state.handleResponse(RetryState.createErrorResponse(ErrorCode.PERMISSION_DENIED, "").toBuilder()
+                .setPosition(7)
+                .build());
+        assertThat(state.getOutcome()).isInstanceOf(Refused.class);
+    }
+
+    @Test
+    void resendsTwiceToANodeThatReportsAnUnknownOutcomeAndThenTriesTheNext() {
+        Response unknown = RetryState.createErrorResponse(ErrorCode.OUTCOME_UNKNOWN, "");
+        assertThat(state.handleResponse(unknown)).isEqualTo(RetryState.Step.BACK_OFF);
+        assertThat(state.handleResponse(unknown)).isEqualTo(RetryState.Step.BACK_OFF);
+        assertThat(state.handleResponse(unknown)).isEqualTo(RetryState.Step.TRY_NEXT_NODE);
+    }
+
+    @Test
     void replacesAGeneratedIdBelowTheFloor() {
         long floorMillis = System.currentTimeMillis() + 3_600_000;
         Response.Builder refusal = Response.newBuilder();

@@ -146,6 +146,9 @@ final class RunningNode implements Membership.Host {
         if (peer != null && !rollbackGuard.admitFrame(frame)) {
             return;
         }
+        if (peer != null) {
+            context.detector().noteFrame(peer);
+        }
         for (GroupMessage message : frame.getGroupMessagesList()) {
             receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
         }

@@ -142,6 +142,9 @@ public final class FailureDetector {
 
     private void updateSuspicion(Peer peer, long nowNanos) {
         Intervals intervals = runtime.intervals();
+        peer.lastFrameNanos = peer.hasSentFrame ? nowNanos : peer.lastFrameNanos;
+        peer.hasSentFrame = false;
+        peer.isDisconnected = nowNanos - peer.lastFrameNanos > intervals.getSuspicionNanos();
         peer.isLinked = nowNanos - peer.lastDirectReplyNanos <= intervals.getLinkTimeoutNanos();
         peer.isResponsive = nowNanos - peer.lastReplyNanos <= intervals.getLinkTimeoutNanos();
         peer.isSuspected =
@@ -151,8 +154,17 @@ public final class FailureDetector {
         }
     }
 
+    /** Called before the messages of each frame are handled, so that their replies are sent. */
+    public void noteFrame(Peer peer) {
+        peer.hasSentFrame = true;
+        peer.isDisconnected = false;
+    }
+
     public void handleHeartbeat(Peer peer, Heartbeat heartbeat, Frame frame) {
         peer.lastHeartbeat = heartbeat;
+        if (peer.isSuspected) {
+            updateSuspicion(peer, runtime.getNowNanos());
+        }
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()
                 .setSentNanos(heartbeat.getSentNanos())
                 .setIncarnation(frame.getSenderIncarnation())
@@ -176,5 +188,12 @@ public final class FailureDetector {
             peer.minRoundTripNanos = Math.min(peer.minRoundTripNanos, roundTripNanos);
         }
         updateSuspicion(peer, nowNanos);
+        if (!isHealthy) {
+            // Until its peers hear that it is healthy, their commits wait for a farther majority.
+            updateSuspicions(nowNanos);
+            if (isHealthy) {
+                sendHeartbeats(nowNanos);
+            }
+        }
     }
 }

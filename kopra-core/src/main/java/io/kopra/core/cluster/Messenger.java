@@ -89,9 +89,11 @@ public final class Messenger {
         groupMessageCount++;
         for (int rest = sites & voters.getVotingSites(); rest != 0; rest &= rest - 1) {
             int site = Integer.numberOfTrailingZeros(rest);
-            if (site == topology.getSite()) {
+            Peer peer = voters.findPeer(site);
+            if (peer == null) {
                 localMessages.add(message);
-            } else {
+            } else if (!peer.isDisconnected) {
+                // The transport would hold seconds of stale messages, and deliver them ahead of live ones at the heal.
                 reserveFrame(voters.getMemberId(site), lane, message.getSerializedSize(), lingerNanos)
                         .addGroupMessages(message);
             }

@@ -11,6 +11,11 @@ public final class Peer {
     boolean isSuspected;
     boolean isLinked = true;
     boolean isResponsive = true;
+    /** No frame has arrived for the suspicion time. */
+    boolean isDisconnected;
+
+    boolean hasSentFrame;
+    long lastFrameNanos;
     long lastReplyNanos;
     long lastDirectReplyNanos;
     long minRoundTripNanos = Long.MAX_VALUE;
@@ -19,6 +24,7 @@ public final class Peer {
 
     Peer(Member member, long nowNanos) {
         this.member = member;
+        lastFrameNanos = nowNanos;
         lastReplyNanos = nowNanos;
         lastDirectReplyNanos = nowNanos;
         lastUnsuspectedNanos = nowNanos;
@@ -44,6 +50,11 @@ public final class Peer {
     /** Returns whether the peer is suspected and does not reply either. */
     public boolean isSilent() {
         return isSuspected && !isResponsive;
+    }
+
+    /** Returns whether the peer has replied lately. This turns false well before the peer is suspected. */
+    public boolean isResponsive() {
+        return isResponsive;
     }
 
     /** Returns whether messages from this node reach the peer without a relay. */

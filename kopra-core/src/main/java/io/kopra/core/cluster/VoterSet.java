@@ -59,7 +59,12 @@ public final class VoterSet {
 
     /** Returns whether a majority has replied lately. This turns false well before {@link #hasLiveMajority}. */
     public boolean hasResponsiveMajority() {
-        return SiteSets.countSites(selectSites(peer -> peer.isResponsive)) >= getMajority();
+        return SiteSets.countSites(getResponsiveSites()) >= getMajority();
+    }
+
+    /** Returns the voting sites that are this node or a peer that has replied lately. */
+    public int getResponsiveSites() {
+        return selectSites(peer -> peer.isResponsive);
     }
 
     /** Returns the live sites that have free disk space. */

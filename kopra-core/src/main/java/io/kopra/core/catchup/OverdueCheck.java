@@ -25,7 +25,7 @@ public final class OverdueCheck {
 
     /** Schedules a check of the replica if it has unfinished work. */
     public void scheduleCheck(Replica replica) {
-        if (replica.getWorkKinds() != 0 && !replica.getActivity().isAwaitingCheck) {
+        if (replica.getWorkKinds() != 0 && !replica.isIndexRequested() && !replica.getActivity().isAwaitingCheck) {
             replica.getActivity().isAwaitingCheck = true;
             checks.add(new Check(
                     replica,

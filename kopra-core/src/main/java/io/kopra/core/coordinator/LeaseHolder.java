@@ -10,6 +10,7 @@ import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.runtime.SiteSets;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +20,11 @@ import java.util.Queue;
 
 /** Requests a lease from each peer, and turns the peer's change list into marks before it uses the grant. */
 public final class LeaseHolder {
-    /** A long list is processed this many changes in each iteration, so that live traffic runs in between. */
+    /** A long list is processed this many changes in each step, so that live traffic runs in between. */
     private static final int MAX_CHANGES_PER_STEP = 384;
+
+    /** The limit for the pages that follow an outage, once half of the peers grant and no read depends on the rest. */
+    private static final int MAX_SPARE_CHANGES_PER_STEP = 64;
 
     private static final class Grantor {
         long cursor;
@@ -40,8 +44,9 @@ public final class LeaseHolder {
     private final PeerRecords peerRecords;
     private final BacklogReader backlog;
     private final Map<Integer, Grantor> grantors = new HashMap<>();
-    private final Queue<UnfinishedList> unfinishedLists =
-            new PriorityQueue<>(Comparator.comparingInt(UnfinishedList::roundTripMicros));
+    private final Queue<UnfinishedList> unfinishedLists = new PriorityQueue<>(
+            Comparator.comparing((UnfinishedList list) -> list.reply().getHasMore())
+                    .thenComparingInt(UnfinishedList::roundTripMicros));
 
     public LeaseHolder(NodeContext context, PeerRecords peerRecords, BacklogReader backlog) {
         this.context = context;
@@ -129,7 +134,7 @@ public final class LeaseHolder {
         boolean isStepScheduled = !unfinishedLists.isEmpty();
         processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));
         if (!isStepScheduled && !unfinishedLists.isEmpty()) {
-            context.runtime().timers().scheduleAfter(0, this::resumeLists);
+            context.runtime().timers().scheduleAfter(context.getIntervals().getStepNanos(), this::resumeLists);
         }
     }
 
@@ -137,7 +142,7 @@ public final class LeaseHolder {
     private void resumeLists() {
         processStep(unfinishedLists.remove());
         if (!unfinishedLists.isEmpty()) {
-            context.runtime().timers().scheduleAfter(0, this::resumeLists);
+            context.runtime().timers().scheduleAfter(context.getIntervals().getStepNanos(), this::resumeLists);
         }
     }
 
@@ -145,12 +150,21 @@ public final class LeaseHolder {
         Grantor grantor = getGrantor(list.peer());
         LeaseReply reply = list.reply();
         List<ListedChange> changes = reply.getChanges().getChangesList();
-        int endIndex = Math.min(changes.size(), list.nextIndex() + MAX_CHANGES_PER_STEP);
-        for (ListedChange change : changes.subList(list.nextIndex(), endIndex)) {
+        int maxIndex = Math.min(changes.size(), list.nextIndex() + getStepLimit(reply));
+        // The count alone would allow a long pause while this code is not yet compiled.
+        long deadlineNanos = reply.getHasMore()
+                ? context.getNowNanos() + context.getIntervals().getStepNanos() / 2
+                : Long.MAX_VALUE;
+        int endIndex = list.nextIndex();
+        while (endIndex < maxIndex && (endIndex == list.nextIndex() || context.getNowNanos() < deadlineNanos)) {
+            ListedChange change = changes.get(endIndex++);
             if (context.topology().findVoters(context.topology().computeShard(change.getGroupId())) != null) {
                 grantor.unprocessedCount++;
                 context.replicas().withReplica(change.getGroupId(), replica -> {
                     context.replicas().logMarkIfBehind(replica, change.getMark());
+                    if (reply.getHasMore()) {
+                        context.replicas().indexOverdueWork(replica);
+                    }
                     finishChange(list.peer(), grantor, reply);
                 });
             }
@@ -160,6 +174,13 @@ public final class LeaseHolder {
         } else {
             unfinishedLists.add(new UnfinishedList(list.peer(), list.roundTripMicros(), reply, endIndex));
         }
+    }
+
+    private int getStepLimit(LeaseReply reply) {
+        Collection<Peer> peers = context.topology().getPeers();
+        boolean isSpare =
+                reply.getHasMore() && 2 * peers.stream().filter(this::hasGrant).count() >= peers.size();
+        return isSpare ? MAX_SPARE_CHANGES_PER_STEP : MAX_CHANGES_PER_STEP;
     }
 
     private void finishChange(Peer peer, Grantor grantor, LeaseReply reply) {

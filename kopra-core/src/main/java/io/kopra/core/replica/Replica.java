@@ -85,6 +85,7 @@ public final class Replica {
     int pinCount;
     boolean isReferenced;
     boolean isChanged;
+    boolean isIndexRequested;
 
     /** Null unless the group is in use. Losing it costs time, never correctness. */
     @Nullable
@@ -197,6 +198,11 @@ public final class Replica {
 
     public void removePin() {
         pinCount--;
+    }
+
+    /** Returns whether the work index is about to get whatever work this replica has at the end of the open batch. */
+    public boolean isIndexRequested() {
+        return isIndexRequested;
     }
 
     public boolean isPinned() {

@@ -259,6 +259,12 @@ public final class ReplicaCache {
         }
     }
 
+    /** Like {@link #updateWorkIndex}, for work that is known to be overdue, so that no check keeps it on the heap. */
+    public void indexOverdueWork(Replica replica) {
+        replica.isIndexRequested = replica.getWorkKinds() != replica.storedWorkKinds;
+        updateWorkIndex(replica);
+    }
+
     /** Returns the mask of the {@link WorkKind}s that have gained a key in the store since the previous call. */
     public int pollIndexedKinds() {
         int kinds = indexedKinds;
@@ -327,6 +333,7 @@ public final class ReplicaCache {
     }
 
     private void writeBack(Replica replica) {
+        replica.isIndexRequested = false;
         if (!dirtyReplicas.removeReplica(replica)) {
             return;
         }

@@ -3,6 +3,7 @@ package io.kopra.core;
 import io.kopra.api.proto.Response;
 import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.catchup.OverdueCheck;
+import io.kopra.core.catchup.RepairPacer;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.catchup.SnapshotReceiver;
 import io.kopra.core.catchup.SnapshotSender;
@@ -86,7 +87,9 @@ final class Roles {
         leases = new LeaseHolder(context, peerRecords, backlog);
 
         retention = new Retention(context);
-        learner = new Learner(context, retention);
+        RepairPacer pacer = new RepairPacer(context.getIntervals());
+        learner =
+                new Learner(context, retention, entryCount -> pacer.tryChargeFetch(context.getNowNanos(), entryCount));
         acceptor = new Acceptor(context, changeLog, grantor, retention, learner);
         replicator = new Replicator(context, acceptor, retention, learner, grantor);
         elections = new Elections(context, replicator, leases);
@@ -107,6 +110,7 @@ final class Roles {
         backgroundRepair = new BackgroundRepair(
                 context,
                 repairer,
+                pacer,
                 snapshotReceiver,
                 backlog,
                 Map.of(

@@ -18,10 +18,20 @@ import java.util.function.Consumer;
  * messages take the bulk lane, which both ends serve after live traffic.
  */
 public final class BackgroundRepair {
-    /** The cost of a change whose group needs no repair, relative to a repair's. */
-    private static final double REPEATED_CHANGE_WEIGHT = 0.125;
+    private static final class Repair {
+        final WorkKind kind;
+        final long commitPosition;
+        final long lastPosition;
+        final long startNanos;
+        boolean isTimed;
 
-    private record Repair(WorkKind kind, long lastPosition, long startNanos) {}
+        Repair(WorkKind kind, Replica replica, long startNanos) {
+            this.kind = kind;
+            this.startNanos = startNanos;
+            commitPosition = replica.getCommitPosition();
+            lastPosition = replica.getLastPosition();
+        }
+    }
 
     private final NodeContext context;
     private final Repairer repairer;
@@ -33,6 +43,8 @@ public final class BackgroundRepair {
     private final ActiveGroups<Repair> repairs = new ActiveGroups<>();
     private int loadingCount;
     private boolean isStepScheduled;
+    private boolean isProbingStore;
+    private long probeStartNanos;
     private long tailCount;
     private long previousTailCount;
 
@@ -40,6 +52,7 @@ public final class BackgroundRepair {
     public BackgroundRepair(
             NodeContext context,
             Repairer repairer,
+            RepairPacer pacer,
             SnapshotReceiver snapshots,
             BacklogReader backlog,
             Map<WorkKind, Consumer<Replica>> handlers) {
@@ -48,7 +61,7 @@ public final class BackgroundRepair {
         this.snapshots = snapshots;
         this.backlog = backlog;
         this.handlers = handlers;
-        pacer = new RepairPacer(context.getIntervals());
+        this.pacer = pacer;
         for (WorkKind kind : WorkKind.values()) {
             scans.put(kind, new WorkIndexScan(context.runtime(), kind));
         }
@@ -68,7 +81,7 @@ public final class BackgroundRepair {
     public void resumeWork() {
         int inFlightCount = repairs.getGroupCount();
         repairs.visitStates((replica, repair) -> {
-            if (context.getNowNanos() - repair.startNanos()
+            if (context.getNowNanos() - repair.startNanos
                     >= context.getIntervals().getSettleNanos()) {
                 repairs.removeState(replica);
             }
@@ -90,18 +103,21 @@ public final class BackgroundRepair {
     }
 
     private void runStep() {
-        boolean hasMore = false;
+        long startNanos = context.getNowNanos();
+        pacer.beginStep(startNanos, measureStoreWaitNanos());
         boolean isBusy = countInFlight() >= RepairPacer.MIN_WINDOW;
+        boolean hasMore = false;
         for (Map.Entry<WorkKind, WorkIndexScan> scan : scans.entrySet()) {
-            int unusedCount = visitIndexedGroups(scan.getKey(), scan.getValue());
-            if (scan.getKey() == WorkKind.BEHIND) {
-                // The index goes first, because it has the groups that this site reads.
-                unusedCount = processBacklog(unusedCount);
-                pacer.recordStep(context.getNowNanos(), unusedCount == 0);
-            }
-            isBusy |= unusedCount == 0;
+            isBusy |= visitIndexedGroups(scan.getKey(), scan.getValue());
             hasMore |= scan.getValue().isActive();
         }
+        // The index goes first, because it has the groups that this site reads.
+        while (backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND)) {
+            pacer.chargeVisit();
+            backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
+        }
+        pacer.recordStep(context.getNowNanos() - startNanos);
+        isBusy |= !pacer.hasBackgroundCredit();
         isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
         if (isStepScheduled) {
             Intervals intervals = context.getIntervals();
@@ -111,10 +127,20 @@ public final class BackgroundRepair {
         }
     }
 
-    /** Returns the most groups of a kind that one step starts. By default there are up to 400 steps a second. */
-    private int getStepLimit(WorkKind kind) {
+    /** Returns how long a probe has waited to reach the store. No reply waits for the store, so no delay shows that. */
+    private long measureStoreWaitNanos() {
+        if (!isProbingStore && repairs.getGroupCount() > 0) {
+            isProbingStore = true;
+            probeStartNanos = context.getNowNanos();
+            context.batches().runAfterWrite(() -> isProbingStore = false);
+        }
+        return isProbingStore ? context.getNowNanos() - probeStartNanos : 0;
+    }
+
+    /** Returns the most groups of a kind that one step visits. By default there are up to 400 steps a second. */
+    private static int getStepLimit(WorkKind kind) {
         return switch (kind) {
-            case BEHIND -> pacer.getStepLimit();
+            case BEHIND -> Integer.MAX_VALUE; // The pacer limits these.
             case TAIL -> 64;
             case OUTBOX -> 16;
             case RETAINED -> 4;
@@ -122,11 +148,14 @@ public final class BackgroundRepair {
         };
     }
 
-    /** Returns the part of the step limit that is left. */
-    private int visitIndexedGroups(WorkKind kind, WorkIndexScan scan) {
+    /** Returns whether the step limit was reached. */
+    private boolean visitIndexedGroups(WorkKind kind, WorkIndexScan scan) {
         int count = getStepLimit(kind);
         for (String groupId; count > 0 && canStartWork(kind) && (groupId = scan.pollGroupId()) != null; count--) {
             if (context.topology().findVotersIfVoting(context.topology().computeShard(groupId)) != null) {
+                if (kind == WorkKind.BEHIND) {
+                    pacer.chargeVisit();
+                }
                 loadingCount++;
                 context.replicas().withReplica(groupId, replica -> {
                     loadingCount--;
@@ -136,18 +165,7 @@ public final class BackgroundRepair {
                 });
             }
         }
-        return count;
-    }
-
-    /** Returns the part of {@code maxCount} that is left. A change that is already repaired counts as a fraction. */
-    private int processBacklog(int maxCount) {
-        double remainingCount = maxCount;
-        while (remainingCount > 0 && backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND)) {
-            int previousCount = countInFlight();
-            backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
-            remainingCount -= countInFlight() > previousCount ? 1 : REPEATED_CHANGE_WEIGHT;
-        }
-        return (int) remainingCount;
+        return count == 0;
     }
 
     private int countInFlight() {
@@ -161,7 +179,11 @@ public final class BackgroundRepair {
             return false;
         }
         return switch (kind) {
-            case BEHIND -> countInFlight() < pacer.getWindow() && snapshots.hasCapacity() && !context.isDiskFull();
+            case BEHIND ->
+                pacer.hasBackgroundCredit()
+                        && countInFlight() < pacer.getWindow()
+                        && snapshots.hasCapacity()
+                        && !context.isDiskFull();
             // These get a share above the window, so that a long catch-up does not starve them.
             case TAIL, RETAINED, OUTBOX -> countInFlight() < 2 * pacer.getWindow();
             // An election costs more than a repair and is less urgent, so it waits for the end of a catch-up.
@@ -171,7 +193,11 @@ public final class BackgroundRepair {
 
     /** Returns false if the replica has no work of {@code kind} that this node can do. */
     private boolean tryStartWork(WorkKind kind, Replica replica) {
-        if (!kind.isIn(replica.getWorkKinds()) || context.findVoters(replica) == null) {
+        boolean hasWork = kind.isIn(replica.getWorkKinds()) && context.findVoters(replica) != null;
+        if (kind == WorkKind.BEHIND && (!hasWork || repairs.findState(replica) != null)) {
+            pacer.refundVisit();
+        }
+        if (!hasWork) {
             return false;
         }
         if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
@@ -186,7 +212,7 @@ public final class BackgroundRepair {
         tailCount += kind == WorkKind.TAIL ? 1 : 0;
         snapshots.startTransfer(replica);
         if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {
-            repairs.putState(replica, new Repair(kind, replica.getLastPosition(), context.getNowNanos()));
+            repairs.putState(replica, new Repair(kind, replica, context.getNowNanos()));
             repairer.startRepair(replica, true, 0, replica.getHighestKnownAccept());
         }
     }
@@ -194,12 +220,18 @@ public final class BackgroundRepair {
     /** Ends the replica's repair if it is done. */
     public void advanceRepair(Replica replica) {
         Repair repair = repairs.findState(replica);
-        if (repair != null
-                && replica.getMark() == null
-                && (!replica.hasTail() || replica.getCommitPosition() >= repair.lastPosition())) {
+        if (repair == null) {
+            return;
+        }
+        // Only the first reply is timed, because a long log takes several round trips.
+        if (!repair.isTimed && replica.getCommitPosition() > repair.commitPosition) {
+            repair.isTimed = true;
+            pacer.recordDelay(computeQueueingNanos(replica, repair));
+        }
+        if (replica.getMark() == null && (!replica.hasTail() || replica.getCommitPosition() >= repair.lastPosition)) {
             repairs.removeState(replica);
-            tailCount -= repair.kind() == WorkKind.TAIL && tailCount > 0 ? 1 : 0;
-            pacer.recordRepair(computeQueueingNanos(replica, repair));
+            tailCount -= repair.kind == WorkKind.TAIL && tailCount > 0 ? 1 : 0;
+            pacer.recordRepair(replica.getCommitPosition() - repair.commitPosition);
         }
     }
 
@@ -209,7 +241,7 @@ public final class BackgroundRepair {
         int leaderSite = replica.getPromisedBallot().getSite();
         long roundTripNanos = voters == null ? 0 : voters.getRoundTripMicros(context.getSite(), leaderSite) * 1000L;
         return context.getNowNanos()
-                - repair.startNanos()
+                - repair.startNanos
                 - roundTripNanos
                 + context.batches().getSyncWaitNanos();
     }

@@ -42,6 +42,13 @@ public final class Repairer {
         startRepair(replica, false, 0, replica.getHighestKnownAccept());
     }
 
+    /** Starts the repair of a marked group that is in use, ahead of its turn, if the pacer allows. No request waits. */
+    public void repairEarly(Replica replica) {
+        if (learner.tryAdmitOptionalFetch(replica)) {
+            repairReplica(replica);
+        }
+    }
+
     /** Has the group's leader decide the positions through {@code unresolved}, and send what this replica lacks. */
     void startRepair(Replica replica, boolean isBackground, int declinedSites, Mark unresolved) {
         VoterSet voters = context.findVoters(replica);

@@ -74,7 +74,7 @@ public final class Acceptor {
         boolean lacksSpace = context.isDiskFull() && !accept.getUsesDiskReserve();
         if (accept.getFirstPosition() > nextPosition || lacksSpace) {
             markMissedEntries(replica, accept);
-            if (!lacksSpace) {
+            if (!lacksSpace && (isVoteNeeded(replica, accept) || learner.tryAdmitOptionalFetch(replica))) {
                 learner.fetchEntries(replica, ballot.getSite());
             }
             return;
@@ -90,6 +90,12 @@ public final class Acceptor {
         if (retention.logProgress(replica, accept.getCommitPosition(), accept.getStablePosition())) {
             retention.reportApplied(replica, ballot.getSite());
         }
+    }
+
+    /** Returns whether the others are too few for a majority, or the leader repeats its request for a vote. */
+    private boolean isVoteNeeded(Replica replica, Accept accept) {
+        VoterSet voters = context.getVoters(replica);
+        return accept.getEntriesCount() == 0 || SiteSets.countSites(voters.getLiveSites()) <= voters.getMajority();
     }
 
     /** Lets a witness that was left out of earlier entries accept this one without fetching first. */

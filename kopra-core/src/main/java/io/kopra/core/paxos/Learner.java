@@ -13,6 +13,7 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.runtime.EventCounts;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Copies committed entries between voters. Any voter can serve them; no ballot is needed to learn what is chosen. */
 public final class Learner {
@@ -22,10 +23,16 @@ public final class Learner {
     /** Thousands of background fetches are in flight at once, so their replies are smaller. */
     private static final int TARGET_BACKGROUND_REPLY_BYTES = 64 << 10;
 
+    /** So few missed entries cost little more than the write that needs them, and are not paced. */
+    static final int MAX_UNPACED_ENTRIES = 16;
+
     private final NodeContext context;
     private final Retention retention;
+    private final LongPredicate pacer;
 
-    public Learner(NodeContext context, Retention retention) {
+    /** {@code pacer} decides whether a fetch of so many entries may start, if no request depends on it. */
+    public Learner(NodeContext context, Retention retention, LongPredicate pacer) {
+        this.pacer = pacer;
         this.context = context;
         this.retention = retention;
     }
@@ -35,6 +42,16 @@ public final class Learner {
         if (tryStartFetch(replica)) {
             sendFetch(replica, site, Fetch.newBuilder());
         }
+    }
+
+    /**
+     * Returns whether a fetch up to the replica's mark may start now, although no request depends on it. After an outage
+     * the busiest groups lack the most entries, and all of them are used within seconds (journal/catch-up.md).
+     */
+    public boolean tryAdmitOptionalFetch(Replica replica) {
+        long entryCount = replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition();
+        return context.getNowNanos() >= replica.getActivity().nextFetchNanos
+                && (entryCount <= MAX_UNPACED_ENTRIES || pacer.test(entryCount));
     }
 
     /** Returns whether a request for the group may be sent now, and if so holds back others for the retry time. */

@@ -127,9 +127,10 @@ public final class Replicator {
         scheduleHedge(replica, replication);
     }
 
-    /** Returns the full sites that are catching up, if the group retains entries that they probably lack. */
+    /** Returns the full sites that are catching up, if the group retains a few entries that they probably lack. */
     private int findLaggingSites(Replica replica) {
-        if (replica.getStablePosition() == replica.getCommitPosition()) {
+        long retainedCount = replica.getCommitPosition() - replica.getStablePosition();
+        if (retainedCount == 0 || retainedCount > Learner.MAX_UNPACED_ENTRIES) {
             return 0;
         }
         VoterSet voters = context.getVoters(replica);

@@ -1,0 +1,73 @@
+package io.kopra.core.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.core.NodeSettings;
+import io.kopra.core.runtime.Intervals;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class RepairPacerTest {
+    private static final Intervals INTERVALS = Intervals.fromTiming(NodeSettings.Timing.DEFAULT);
+    private static final int STEPS_PER_SECOND = 400;
+
+    private final RepairPacer pacer = new RepairPacer(INTERVALS);
+    private long nowNanos;
+    private long storeWaitNanos;
+    private int entriesPerGroup = 1;
+
+    @Test
+    void rateReachesItsMaximumWithinThreeSecondsIfRepairsArePrompt() {
+        runSeconds(3, _ -> 2);
+        assertThat(runSeconds(1, _ -> 2)).isGreaterThan(100_000);
+    }
+
+    @Test
+    void rateSettlesWhereTheDelayBegins() {
+        IntUnaryOperator delayMillis = stepRepairCount -> stepRepairCount > 100 ? 30 : 2;
+        runSeconds(5, delayMillis);
+        assertThat(runSeconds(1, delayMillis)).isBetween(30_000, 45_000);
+    }
+
+    @Test
+    void delayThatRepairsDoNotCauseDoesNotKeepTheRateAtItsMinimum() {
+        IntUnaryOperator delayMillis = stepRepairCount -> stepRepairCount > 100 ? 60 : 20;
+        runSeconds(10, delayMillis);
+        assertThat(runSeconds(1, delayMillis)).isBetween(30_000, 45_000);
+    }
+
+    @Test
+    void storeThatFallsBehindLowersTheRate() {
+        runSeconds(3, _ -> 2);
+        storeWaitNanos = TimeUnit.MILLISECONDS.toNanos(300);
+        runSeconds(2, _ -> 2);
+        assertThat(runSeconds(1, _ -> 2)).isLessThan(4_000);
+    }
+
+    @Test
+    void longLogsAreChargedByTheirEntries() {
+        entriesPerGroup = 100;
+        runSeconds(10, _ -> 2);
+        assertThat(runSeconds(1, _ -> 2)).isBetween(3_000, 5_000);
+    }
+
+    /** Repairs an endless backlog, and returns the group count. {@code delayMillis} takes a step's group count. */
+    private int runSeconds(int secondCount, IntUnaryOperator delayMillis) {
+        int totalCount = 0;
+        for (int step = 0; step < secondCount * STEPS_PER_SECOND; step++) {
+            nowNanos += INTERVALS.getStepNanos();
+            pacer.beginStep(nowNanos, storeWaitNanos);
+            int groupCount = 0;
+            for (; pacer.hasBackgroundCredit(); groupCount++) {
+                pacer.chargeVisit();
+            }
+            for (int group = 0; group < groupCount; group++) {
+                pacer.recordDelay(TimeUnit.MILLISECONDS.toNanos(delayMillis.applyAsInt(groupCount)));
+                pacer.recordRepair(entriesPerGroup);
+            }
+            totalCount += groupCount;
+        }
+        return totalCount;
+    }
+}

@@ -81,11 +81,17 @@ public final class ReadService {
                 return;
             }
             if (mark != null && replica.hasRows()) {
-                repairer.repairReplica(replica);
+                repairer.repairEarly(replica);
             }
-            int site = leaderChoice.chooseLeaderSite(
-                    replica, voters, call.getOrigin().declinedSites());
+            int declinedSites = call.getOrigin().declinedSites();
+            int site = leaderChoice.chooseLeaderSite(replica, voters, declinedSites);
             promotion.promoteIfUseful(replica, voters, site);
+            int responsiveSites = voters.getResponsiveSites();
+            if (site != LeaderChoice.NO_SITE && !SiteSets.contains(responsiveSites, site)) {
+                // Any full replica can serve the read by asking a majority, so it need not wait for a suspicion.
+                int otherSite = leaderChoice.chooseLeaderSite(replica, voters, declinedSites | ~responsiveSites);
+                site = otherSite == LeaderChoice.NO_SITE ? site : otherSite;
+            }
             if (site != context.getSite() && (site != LeaderChoice.NO_SITE || !replica.hasRows())) {
                 forwardRead(call, voters, site);
                 return;

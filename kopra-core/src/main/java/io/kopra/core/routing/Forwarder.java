@@ -1,7 +1,9 @@
 package io.kopra.core.routing;
 
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.OverloadScope;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.NodeContext;
@@ -31,17 +33,20 @@ public final class Forwarder {
 
     private static final int WATCH_TIMEOUT_LEASES = 5;
 
-    private record Forward(PendingCall call, int memberId, long deadlineNanos) {}
+    /** {@code hasFallback} if another site can serve the call as soon as the member is unresponsive. */
+    private record Forward(PendingCall call, int memberId, long deadlineNanos, boolean hasFallback) {}
 
     private final NodeContext context;
     private final Map<Long, Forward> forwards = new LinkedHashMap<>();
     /** The members that are not peers, and so have no heartbeats, and that have let a call time out. */
     private final Map<Integer, Long> unresponsiveUntilNanos = new HashMap<>();
 
+    private final AbandonedCalls abandonedCalls;
     private long lastForwardId;
 
     public Forwarder(NodeContext context) {
         this.context = context;
+        abandonedCalls = new AbandonedCalls(context.runtime());
         lastForwardId = (long) context.incarnation() << 40;
     }
 
@@ -101,7 +106,8 @@ public final class Forwarder {
                 new Forward(
                         call,
                         memberId,
-                        nowNanos + timeoutNanos + context.getIntervals().getRetryNanos()));
+                        nowNanos + timeoutNanos + context.getIntervals().getRetryNanos(),
+                        hasFallback(call, memberId)));
         ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
                 .setForwardId(lastForwardId)
                 .setCall(call.getCall())
@@ -111,6 +117,16 @@ public final class Forwarder {
         context.countEvent(EventCounts.Event.FORWARDED_REQUESTS);
         sendMessage(
                 memberId, NodeMessage.newBuilder().setForwardedCall(forwarded).build());
+    }
+
+    private boolean hasFallback(PendingCall call, int memberId) {
+        Peer peer = context.topology().findPeer(memberId);
+        ReadRequest read = call.getRequest().getRead();
+        return call.getRequest().hasRead()
+                && read.getConsistency() == Consistency.CURRENT
+                && !read.getCreatesPin()
+                && peer != null
+                && peer.isResponsive();
     }
 
     public void handleCall(int memberId, ForwardedCall forwarded, CallTable calls) {
@@ -149,18 +165,14 @@ public final class Forwarder {
         List<Forward> expired = new ArrayList<>();
         forwards.values().removeIf(forward -> {
             Peer peer = context.topology().findPeer(forward.memberId());
-            return (nowNanos >= forward.deadlineNanos() || (peer != null && peer.isSuspected()))
-                    && expired.add(forward);
+            boolean hasFailed = peer != null && (peer.isSuspected() || (forward.hasFallback() && !peer.isResponsive()));
+            return (nowNanos >= forward.deadlineNanos() || hasFailed) && expired.add(forward);
         });
         unresponsiveUntilNanos.values().removeIf(untilNanos -> untilNanos <= nowNanos);
         for (Forward forward : expired) {
             unresponsiveUntilNanos.put(
                     forward.memberId(), nowNanos + 3 * context.getIntervals().leaseNanos());
-            if (forward.call().isWrite()) {
-                forward.call().sendError(ErrorCode.OUTCOME_UNKNOWN, "No response from member " + forward.memberId());
-            } else {
-                forward.call().routeAgain();
-            }
+            abandonedCalls.addCall(forward.call(), forward.memberId());
         }
     }
 

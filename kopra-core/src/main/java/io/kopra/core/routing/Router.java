@@ -98,7 +98,7 @@ public final class Router {
             call.sendError(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
         } else {
             if (replica.getMark() != null && replica.hasRows() && !context.isDiskFull()) {
-                repairer.repairReplica(replica);
+                repairer.repairEarly(replica);
             }
             forwarder.forwardToSite(call, voters, site);
         }

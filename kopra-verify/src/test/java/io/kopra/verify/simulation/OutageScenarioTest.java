@@ -4,6 +4,7 @@ import static io.kopra.verify.simulation.ScriptedCluster.A;
 import static io.kopra.verify.simulation.ScriptedCluster.B;
 import static io.kopra.verify.simulation.ScriptedCluster.C;
 import static io.kopra.verify.simulation.ScriptedCluster.D;
+import static io.kopra.verify.simulation.ScriptedCluster.E;
 import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
@@ -22,12 +23,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which links or whole sites are down for long. */
 class OutageScenarioTest {
+    private static final int LONG_LOG_ENTRIES = 40;
+
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
 
     enum BrokenLink {
@@ -161,6 +166,77 @@ class OutageScenarioTest {
                         sent.senderSite() == C && sent.message().getAccepted().getPosition() == position);
         releaseBacklog.run();
         script.auditCluster();
+    }
+
+    @Test
+    void groupMessagesForADisconnectedSiteAreNotQueued() {
+        Runnable heal = script.isolateSites(C);
+        script.runFor(LEASE_NANOS);
+        script.sentMessages.clear();
+        script.commitWrites(A, List.of(GROUP_ID), 3);
+        assertThat(script.sentMessages).isNotEmpty().noneMatch(sent -> sent.receiverSite() == C);
+        heal.run();
+        script.auditCluster();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {B, D})
+    void readThatWasForwardedToAFailedLeaderIsServedBeforeTheSuspicion(int site) {
+        script.isolateSites(A);
+        long startNanos = script.getNowNanos();
+        script.awaitSuccesses(List.of(script.submit(site, script.createRead(GROUP_ID))));
+        assertThat(script.getNowNanos() - startNanos).isLessThan(LEASE_NANOS * 6 / 10);
+        assertThat(script.getCounter(B, "elections") + script.getCounter(C, "elections"))
+                .isZero();
+    }
+
+    @Test
+    void writesThatWaitedForAFailedLeaderReachItsSuccessorGradually() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(400);
+        script.createGroups(groupIds);
+        script.isolateSites(A);
+        long startNanos = script.getNowNanos();
+        List<PendingResponse> responses = groupIds.stream()
+                .map(groupId -> script.execute(B, script.createWrite(groupId)))
+                .toList();
+        LongSupplier electionCount = () -> script.getCounter(B, "elections") + script.getCounter(C, "elections");
+        script.runUntil(() -> electionCount.getAsLong() > 0);
+        script.runFor(LEASE_NANOS / 20);
+        assertThat(electionCount.getAsLong()).isLessThan(groupIds.size() / 2);
+        script.awaitSuccesses(responses);
+        assertThat(script.getNowNanos() - startNanos).isLessThan(LEASE_NANOS * 3 / 2);
+    }
+
+    @Test
+    void writesToBusyGroupsDoNotMakeTheReturningSiteFetchEveryLongLogAtOnce() {
+        List<String> groupIds = createGroupsThatLagAtC();
+        script.commitWrites(A, groupIds, 1);
+        assertThat(script.getCounter(C, "fetches")).isBetween(1L, groupIds.size() / 2L);
+        assertThat(script.getCounter(C, "learned_entries")).isLessThan(groupIds.size() * LONG_LOG_ENTRIES / 2);
+    }
+
+    @Test
+    void returningSiteFetchesLongLogsAtOnceIfTheMajorityNeedsIt() {
+        List<String> groupIds = createGroupsThatLagAtC();
+        script.isolateSites(D, E);
+        script.runFor(LEASE_NANOS);
+        assertThat(script.commitWrites(A, groupIds, 1)).isLessThan(LEASE_NANOS / 5);
+    }
+
+    /** Site C is connected again, but does not learn what it has missed. */
+    private List<String> createGroupsThatLagAtC() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(30);
+        script.createGroups(groupIds);
+        Runnable heal = script.isolateSites(C);
+        script.commitWrites(A, groupIds, LONG_LOG_ENTRIES);
+        script.runFor(2 * LEASE_NANOS);
+        script.addRule(transmission -> {
+            transmission.dropNodeMessages(NodeMessage.KindCase.BACKLOG_PAGE);
+            transmission.dropGroupMessages(GroupMessage::hasAppliedQuery);
+        });
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+        return groupIds;
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.kopra.cli.command.CallCommand;
 import io.kopra.cli.command.CertCommand;
 import io.kopra.cli.command.ClusterCommand;
 import io.kopra.cli.command.ConsoleCommand;
+import io.kopra.cli.command.CreateCacheCommand;
 import io.kopra.cli.command.DeadLetterCommand;
 import io.kopra.cli.command.DeleteCommand;
 import io.kopra.cli.command.DemoCommand;
@@ -65,7 +66,8 @@ public final class Main {
             BenchCommand.class,
             BenchMergeCommand.class,
             BenchCostsCommand.class,
-            VerifyCommand.class);
+            VerifyCommand.class,
+            CreateCacheCommand.class);
 
     /** After SIGINT or SIGTERM, a command has this long to clean up and to print its result. */
     private static final Duration INTERRUPT_TIMEOUT = Duration.ofSeconds(15);

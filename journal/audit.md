@@ -150,3 +150,52 @@ corrections, 32 campaigns on new seeds were clean. The failed seeds were not run
 
 The separate machines' 1.65 million operations had no violation at the first attempt. To see that the `MAJORITY` check worked
 there, I added a false outage to a rehearsal's history, and it reported the writes in it.
+
+## The third audit
+
+By a third model, which wrote none of the product. It read the protocol, the queues, watches, client, backup, WAL, row cache and
+shard copy at 879dd19, and then each later change to them.
+
+| Finding | Result |
+|---|---|
+| A slow disk made a healthy message a dead letter, and later messages overtook it: the procedure timeout counted store reads, also for writes with no procedure. The Limits table excused this, and so did the simulator's `dead letter` check | Fixed in 545f4ed ([procedure-timeout.md](procedure-timeout.md)); both excuses are gone. The simulator's jobs are atomic, so only `ProcedureTimeoutTest` reaches a timeout |
+| `kopra start` created its data directory readable by every user. Only the systemd unit prevented that | Fixed in ba8a0e5 |
+| A commit that its group refuses with `PERMISSION_DENIED` stayed `Unknown` if it had a named id or was resent, even through `resolveCommit` | Fixed in a0e8066 |
+| The API guide said that a named id remembers every refusal; a stale base position is not recorded | The guide is corrected: the name can be used again on a newer base |
+| Failure case 17 only stopped the two sites that it should destroy, and ended with no audit | It now wipes them, rebuilds them and audits the cluster |
+| Seed 1486 at 879dd19: `false data loss` | The checker's error. A leaving member that was only joining its shards read its removal from the system group before any node had saved that map. The rule was "not while it votes", but the code counted joiners. 879dd19 passes the seed with that line changed |
+
+The other limits excuse no wrong result that the design could prevent: a hypervisor that stops clocks, a rollback that no
+reachable peer has seen, and a lost majority are the assumptions of the design. A backup that is restored into another cluster
+can still lose a message that was delivered while it was taken; preventing that needs a cut across groups, which was not built.
+
+`duplicates` lists 263 pairs. 260 are alike in shape only, and the first 25 are option declarations, `.proto` messages and
+constructors. A search for methods and fields that only their declaration names found public API, JSON properties and test hooks.
+
+### Test changes that lacked a review
+
+| Change | Verdict |
+|---|---|
+| 8067302: the checker compares the last batch of a restored disk | Right, and stricter: an intact disk whose last batch differs now fails `WAL durability` |
+| bdc427a: an outage ends with a one-way partition | Right: a majority had accepted those writes. The outage resumes at once, so only a write that spans that instant is not judged |
+| `largeCommitsAndACopyOnACappedLink...` | Fails when large messages use the live lane. It scales failure case 19 down to 600 KB on 200 KB/s; the full size was only measured ([outages](../docs/outages.md)) |
+| `writeToAGroupThatTheReturningSiteLacksNeedsNoFetch` | Fails when the leader does not send the retained entries ahead |
+
+### The failure cases
+
+| Cases | Tests |
+|---|---|
+| 1, 2, 3 | `LeaseScenarioTest` |
+| 4, 5, 6, 20, 21 | `CommitScenarioTest`. Case 6 uses the client's `RetryState`, not its transport |
+| 7, 10 to 14 | `DiskScenarioTest`; `StorageEngineCrashTest` fails on a disk that ignores syncs; the scrubber is in `MembershipScenarioTest` |
+| 8, 9 | `DiskLossScenarioTest`, `DiskStorageTest` |
+| 15, 16, 17, 19 | `OutageScenarioTest`; the limits are in `SingleSiteTest` |
+| 18 | `MembershipScenarioTest` |
+| 22 | `BackupRestoreTest` |
+
+### Rows against a sorted map
+
+The recorder only appends to lists, and the simulator has no RocksDB. So nothing compared range deletes, reverse scans, large
+values and the row cache with a model on real nodes that fail. A throwaway program did, beside the recorders: one writer for each
+of 24 groups, in pairs that share a shard and a hash, with keys of 0 to 4,096 bytes and values up to 300 KB, in every form of write,
+and every read at a random site checked against a `TreeMap`.

@@ -11,7 +11,6 @@ public final class Peer {
     boolean isSuspected;
     boolean isLinked = true;
     boolean isResponsive = true;
-    /** No frame has arrived for the suspicion time. */
     boolean isDisconnected;
 
     boolean hasSentFrame;
@@ -55,6 +54,16 @@ public final class Peer {
     /** Returns whether the peer has replied lately. This turns false well before the peer is suspected. */
     public boolean isResponsive() {
         return isResponsive;
+    }
+
+    /** Returns whether no frame has arrived from the peer for the suspicion time. */
+    public boolean isDisconnected() {
+        return isDisconnected;
+    }
+
+    /** Returns when the last frame arrived, to within a tick, if the peer is disconnected. */
+    public long getLastFrameNanos() {
+        return lastFrameNanos;
     }
 
     /** Returns whether messages from this node reach the peer without a relay. */

@@ -57,6 +57,7 @@ public final class ChangeLog {
     private final ArrayDeque<RecentAccept> recentAccepts = new ArrayDeque<>();
     private final StoredLists readerLists;
     private final StoredLists backlogLists;
+    private final ListedGroups listedGroups;
     private long settledSequence;
     private boolean isSettling;
 
@@ -72,11 +73,12 @@ public final class ChangeLog {
                 : recentAccepts.element().sequence() - 1;
         readerLists = new StoredLists(context, ChangeListKind.READER, settledSequence);
         backlogLists = new StoredLists(context, ChangeListKind.BACKLOG, settledSequence);
+        listedGroups = new ListedGroups(context);
     }
 
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
-    public void addAccept(Replica replica, Mark accept, Audience audience) {
-        int delegatedSites = findDelegatedSites(replica, accept) & ~audience.readerSites();
+    public void addAccept(Replica replica, Mark accept, boolean hasEntries, Audience audience) {
+        int delegatedSites = findDelegatedSites(replica, accept, hasEntries) & ~audience.readerSites();
         recentAccepts.add(new RecentAccept(
                 context.batches().getSyncedSequence(),
                 context.getNowNanos(),
@@ -90,13 +92,19 @@ public final class ChangeLog {
     /**
      * Returns the sites that a follower leaves to the leader's list, unless they are readers: the full sites, if each is
      * needed for the entry to become stable. Should the leader fail, this node retains the entry until they have applied
-     * it, and its queries about that mark the group there.
+     * it, and its queries about that mark the group there. The leader leaves such a site to an earlier change of its
+     * own, if the site is sure to mark that one.
      */
-    private int findDelegatedSites(Replica replica, Mark accept) {
+    private int findDelegatedSites(Replica replica, Mark accept, boolean hasEntries) {
         int rowSites = Placements.getRowSites(replica.getLatestPlacement());
-        boolean needsEveryRowSite =
-                SiteSets.countSites(rowSites) <= context.topology().getSiteCount() / 2 + 1;
-        return needsEveryRowSite && accept.getBallot().getSite() != context.getSite() ? rowSites : 0;
+        if (SiteSets.countSites(rowSites) > context.topology().getMajority()) {
+            return 0;
+        }
+        if (accept.getBallot().getSite() != context.getSite()) {
+            return rowSites;
+        }
+        // An accept without entries ends at a position that the site may have, and so would not be marked.
+        return hasEntries ? listedGroups.addGroup(replica, rowSites) : 0;
     }
 
     /** Lists the log of a replica that this node has copied, to all but {@code heldSites}. A crash may lose that. */
@@ -140,6 +148,7 @@ public final class ChangeLog {
 
     /** Settles the accepts that every peer holds or that are older than the settle time. Called once per tick. */
     public void settleAccepts() {
+        listedGroups.releaseIfUnused();
         long sequence = isSettling ? 0 : findSettleableSequence();
         if (sequence <= settledSequence) {
             return;

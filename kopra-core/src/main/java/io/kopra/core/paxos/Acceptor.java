@@ -125,8 +125,9 @@ public final class Acceptor {
                 .addAllEntries(entries);
         context.replicas().logRecord(replica, GroupRecord.newBuilder().setAccepted(accepted));
         Mark logEnd = replica.getLogEnd();
+        boolean hasEntries = !entries.isEmpty();
         context.batches().runAfterSync(computeSyncDelayNanos(replica, ballot.getSite()), () -> {
-            changeLog.addAccept(replica, logEnd, audience);
+            changeLog.addAccept(replica, logEnd, hasEntries, audience);
             sendAccepted(replica, logEnd, false, audience.readerSites());
         });
     }

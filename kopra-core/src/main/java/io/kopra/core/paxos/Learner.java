@@ -119,6 +119,9 @@ public final class Learner {
         learn.setCommitPosition(replica.getCommitPosition())
                 .setStablePosition(replica.getStablePosition())
                 .setPromisedBallot(replica.getPromisedBallot());
+        if (nextPosition <= replica.getCommitPosition()) {
+            learn.setLogEnd(replica.getLogEnd());
+        }
         if (learn.getFirstPosition() > 1) {
             learn.setState(replica.getState());
         }
@@ -160,6 +163,8 @@ public final class Learner {
         context.replicas().logRecord(replica, record);
         retention.logProgress(replica, 0, learn.getStablePosition());
         if (replica.getCommitPosition() < learn.getCommitPosition()) {
+            // The mark that began this repair may have been for the first of the missed entries only.
+            context.replicas().logMarkIfBehind(replica, learn.getLogEnd());
             sendFetch(replica, site, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
         } else {
             replica.getActivity().nextFetchNanos = 0;

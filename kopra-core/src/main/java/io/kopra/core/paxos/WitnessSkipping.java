@@ -36,7 +36,8 @@ final class WitnessSkipping {
         }
         int rowSites = Placements.getRowSites(state.getPlacement());
         int witnesses = (SiteSets.of(voters.getSiteCount()) - 1) & ~rowSites;
-        if (witnesses == 0 || (rowSites & ~voters.getWritableSites(context.isDiskFull())) != 0) {
+        int readySites = voters.getWritableSites(context.isDiskFull()) & voters.getResponsiveSites();
+        if (witnesses == 0 || (rowSites & ~readySites) != 0) {
             return 0;
         }
         long nowNanos = context.getNowNanos();

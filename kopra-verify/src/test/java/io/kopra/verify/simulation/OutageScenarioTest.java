@@ -19,6 +19,7 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.cluster.LinkRule;
+import io.kopra.verify.simulation.workload.Action;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -165,6 +166,55 @@ class OutageScenarioTest {
                 .anyMatch(sent ->
                         sent.senderSite() == C && sent.message().getAccepted().getPosition() == position);
         releaseBacklog.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void backlogListsAGroupOnceInEachOutage() {
+        for (int outage = 1; outage <= 2; outage++) {
+            Runnable heal = script.isolateSites(C);
+            script.runFor(2 * LEASE_NANOS);
+            for (int count = 0; count < 5; count++) {
+                script.commitWrite(A);
+                script.runFor(LEASE_NANOS);
+            }
+            long listedCount = script.getCounter(A, "listed_changes");
+            heal.run();
+            script.runFor(2 * LEASE_NANOS);
+            assertThat(script.getCounter(A, "listed_changes") - listedCount).isEqualTo(1);
+            assertThat(script.getCounter(C, "learned_entries")).isEqualTo(5L * outage);
+        }
+    }
+
+    @Test
+    void acceptWithoutEntriesDoesNotStandForTheWritesThatFollowIt() {
+        Runnable heal = script.isolateSites(C);
+        script.getMachine(A).cutPower().run();
+        script.runFor(3 * LEASE_NANOS);
+        script.commitWrite(A);
+        script.runFor(2 * LEASE_NANOS);
+        script.dropMessages(sent -> sent.message().hasAppliedQuery());
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.getCounter(C, "learned_entries")).isEqualTo(1);
+    }
+
+    @Test
+    void groupStaysMarkedUntilTheLastPartOfALongLogHasArrived() {
+        Runnable heal = script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+        for (int count = 0; count < 3; count++) {
+            Action action = script.testbed.registry().createAction(null, List.of(), List.of(), 70_000, 0);
+            script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
+            script.runFor(LEASE_NANOS);
+        }
+        Runnable releaseLog = script.dropMessages(sent ->
+                sent.message().hasAppliedQuery() || sent.message().getLearn().getFirstPosition() > 2);
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.getCounter(C, "learned_entries")).isEqualTo(1);
+        assertThat(script.getMachine(C).getStatus().getLaggingGroupCount()).isPositive();
+        releaseLog.run();
         script.auditCluster();
     }
 

@@ -59,7 +59,11 @@ final class GroupRows {
         ByteString value = ByteString.copyFromUtf8(token);
         long index = transaction.addLong(LENGTH_KEY, 1);
         transaction.addLong(CHECKSUM_KEY, Token.computeChecksumDelta(token));
-        transaction.deleteRange(LATEST_PREFIX.getPrefixRange());
+        if (usesRangeDelete(index)) {
+            transaction.deleteRange(LATEST_PREFIX.getPrefixRange());
+        } else {
+            transaction.deleteRow(LATEST_PREFIX.appendElements(index - 1));
+        }
         transaction.putValue(LATEST_PREFIX.appendElements(index), value);
         transaction.putValue(LIST_PREFIX.appendElements(index), value);
         return index;
@@ -70,14 +74,22 @@ final class GroupRows {
         ByteString value = ByteString.copyFromUtf8(token);
         long index = base.length() + 1;
         long checksum = base.checksum() + Token.computeChecksumDelta(token);
+        Mutation latestDelete = usesRangeDelete(index)
+                ? Mutations.createDeleteRange(LATEST_PREFIX.getPrefixRange())
+                : Mutations.createDelete(LATEST_PREFIX.appendElements(index - 1).bytes());
         return Writes.newBuilder()
                 .addMutations(Mutations.createPut(LENGTH_KEY.bytes(), Counters.encodeCounter(index)))
                 .addMutations(Mutations.createPut(CHECKSUM_KEY.bytes(), Counters.encodeCounter(checksum)))
-                .addMutations(Mutations.createDeleteRange(LATEST_PREFIX.getPrefixRange()))
+                .addMutations(latestDelete)
                 .addMutations(
                         Mutations.createPut(LATEST_PREFIX.appendElements(index).bytes(), value))
                 .addMutations(
                         Mutations.createPut(LIST_PREFIX.appendElements(index).bytes(), value));
+    }
+
+    /** A range delete empties the group's part of the row cache. Only a write without one updates cached rows. */
+    private static boolean usesRangeDelete(long index) {
+        return index % 4 == 0;
     }
 
     static ReadRequest createRead(Consistency consistency, long minPosition) {

@@ -163,6 +163,7 @@ shard copy at 879dd19, and then each later change to them.
 | A commit that its group refuses with `PERMISSION_DENIED` stayed `Unknown` if it had a named id or was resent, even through `resolveCommit` | Fixed in a0e8066 |
 | The API guide said that a named id remembers every refusal; a stale base position is not recorded | The guide is corrected: the name can be used again on a newer base |
 | Failure case 17 only stopped the two sites that it should destroy, and ended with no audit | It now wipes them, rebuilds them and audits the cluster |
+| Every append of the recorder had a range delete, which empties the group's part of the row cache. So no campaign had ever read a cached row that a write had updated | Most appends that know their index now use a point delete. A build that leaves cached ranges stale passed a 25 s campaign before, and has 248 violations in it now |
 | Seed 1486 at 879dd19: `false data loss` | The checker's error. A leaving member that was only joining its shards read its removal from the system group before any node had saved that map. The rule was "not while it votes", but the code counted joiners. 879dd19 passes the seed with that line changed |
 
 The other limits excuse no wrong result that the design could prevent: a hypervisor that stops clocks, a rollback that no

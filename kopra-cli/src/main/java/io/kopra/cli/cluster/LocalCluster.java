@@ -75,11 +75,15 @@ public final class LocalCluster {
 
     /** Asks the nodes to exit, kills those that do not, and returns when no process is left. The data stays. */
     public void stopCluster() throws IOException, InterruptedException {
+        stopCluster(GRACEFUL_STOP_TIMEOUT);
+    }
+
+    void stopCluster(Duration gracefulStopTimeout) throws IOException, InterruptedException {
         try (ClusterLock _ = lockCluster()) {
             List<ManagedProcess> nodes = getProcesses(getNodes());
             sendSignals(nodes, Signal.TERM);
             sendSignals(nodes, Signal.CONT);
-            long deadlineNanos = System.nanoTime() + GRACEFUL_STOP_TIMEOUT.toNanos();
+            long deadlineNanos = System.nanoTime() + gracefulStopTimeout.toNanos();
             for (ManagedProcess node : nodes) {
                 node.awaitExit(deadlineNanos);
             }

@@ -18,6 +18,10 @@ public record NodeJvm(long memoryBytes, int processorCount) {
             List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow");
 
     private static final String OPTIONS_VARIABLE = "KOPRA_JAVA_OPTIONS";
+
+    /** The JVM refuses an AOT cache beside other options for class data, and cannot use one with ZGC. */
+    private static final Pattern CACHE_CONFLICT = Pattern.compile("AOT|Xshare|Archive|UseZGC");
+
     private static final long MIB = 1 << 20;
     private static final long MIN_HEAP_BYTES = 192 * MIB;
     private static final long MAX_HEAP_BYTES = 16_384 * MIB;
@@ -70,6 +74,9 @@ public record NodeJvm(long memoryBytes, int processorCount) {
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(
                     chooseCollectorOptions(heapBytes, overrides.stream().anyMatch(option -> option.startsWith("-Xm"))));
+        }
+        if (overrides.stream().noneMatch(CACHE_CONFLICT.asPredicate())) {
+            AotCache.NODES.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
         }
         options.addAll(overrides);
         return options;

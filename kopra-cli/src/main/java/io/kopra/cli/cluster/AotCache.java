@@ -1,0 +1,63 @@
+package io.kopra.cli.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A file of linked classes and method profiles from a training run (JEP 483 and 515). It needs the JDK and the jars that
+ * created it, so no release contains one (journal/cold-start.md).
+ */
+public enum AotCache {
+    /** The launcher passes this one to short commands. */
+    COMMANDS("-commands.aot"),
+    NODES("-nodes.aot");
+
+    /** The launcher sets it to the start of a path, which identifies the JDK and the jars. */
+    private static final String PREFIX_PROPERTY = "kopra.cachePrefix";
+
+    private final String fileSuffix;
+
+    AotCache(String fileSuffix) {
+        this.fileSuffix = fileSuffix;
+    }
+
+    /** Runs the training, replaces the file atomically, and returns its path. */
+    public Path createFile() throws IOException, InterruptedException {
+        Optional<Path> file = findPath();
+        checkArgument(file.isPresent(), "The property %s is not set; use the launcher bin/kopra", PREFIX_PROPERTY);
+        Path directory =
+                Files.createTempDirectory(Files.createDirectories(file.get().getParent()), "training-");
+        try {
+            Path outputFile = directory.resolve("output.aot");
+            // Cached machine code would tie the file to this processor's instruction set.
+            List<String> recordingOptions = List.of(
+                    "-XX:AOTCacheOutput=" + outputFile, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
+            String log = switch (this) {
+                case COMMANDS -> CommandTraining.runTraining(directory, recordingOptions);
+                case NODES -> NodeTraining.runTraining(directory, recordingOptions);
+            };
+            if (!Files.exists(outputFile)) {
+                throw new IOException("The training run created no cache. Its output:\n" + log);
+            }
+            return Files.move(outputFile, file.get(), StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    Optional<Path> findFile() {
+        return findPath().filter(Files::isReadable);
+    }
+
+    private Optional<Path> findPath() {
+        return Optional.ofNullable(System.getProperty(PREFIX_PROPERTY)).map(prefix -> Path.of(prefix + fileSuffix));
+    }
+}

@@ -21,7 +21,7 @@ public enum AotCache {
     NODES("-nodes.aot");
 
     /** The launcher sets it to the start of a path, which identifies the JDK and the jars. */
-    private static final String PREFIX_PROPERTY = "kopra.cachePrefix";
+    static final String PREFIX_PROPERTY = "kopra.cachePrefix";
 
     private final String fileSuffix;
 

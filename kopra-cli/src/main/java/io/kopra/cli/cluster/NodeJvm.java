@@ -75,11 +75,26 @@ public record NodeJvm(long memoryBytes, int processorCount) {
             options.addAll(
                     chooseCollectorOptions(heapBytes, overrides.stream().anyMatch(option -> option.startsWith("-Xm"))));
         }
-        if (overrides.stream().noneMatch(CACHE_CONFLICT.asPredicate())) {
-            AotCache.NODES.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
-        }
+        options.addAll(chooseCompilerOptions(overrides));
         options.addAll(overrides);
         return options;
+    }
+
+    /**
+     * By default the JIT compiler leaves out branches that were never taken, and a node's first outage then discards its
+     * hottest code. Trained profiles prevent that. Without them every branch is compiled, for 6 to 8% more CPU time
+     * (journal/cold-start.md).
+     */
+    private static List<String> chooseCompilerOptions(List<String> overrides) {
+        // This includes the training run, whose profiles would miss the branches that only optimized code has taken.
+        if (overrides.stream().anyMatch(option -> option.startsWith("-XX:AOTCache"))) {
+            return List.of();
+        }
+        return AotCache.NODES
+                .findFile()
+                .filter(_ -> overrides.stream().noneMatch(CACHE_CONFLICT.asPredicate()))
+                .map(file -> List.of("-XX:AOTCache=" + file))
+                .orElse(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     }
 
     /** journal/speed.md compares the collectors. */

@@ -100,7 +100,7 @@ final class Roles {
         snapshotReceiver = new SnapshotReceiver(context, learner, retention);
         overdueCheck = new OverdueCheck(context);
 
-        recovered.dirtyReplicas().forEach(overdueCheck::scheduleCheck);
+        recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
 
         scrubber = new Scrubber(context);
         forwarder = new Forwarder(context);
@@ -188,7 +188,8 @@ final class Roles {
         }
         advanceOutbox(replica);
         watches.advanceWatches(replica);
-        overdueCheck.scheduleCheck(replica);
+        overdueCheck.updateCheck(replica);
+        context.replicas().evictIfCold(replica);
     }
 
     /** A full site that is down or still reading its backlog would only report that it is behind. */

@@ -1,9 +1,10 @@
 package io.kopra.core.catchup;
 
 import io.kopra.core.NodeContext;
+import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.WorkKind;
-import java.util.ArrayDeque;
+import io.kopra.core.runtime.TicketQueue;
 
 /**
  * Puts a replica in the store's work index once its work is overdue. In a healthy cluster an entry is stable well within
@@ -16,22 +17,33 @@ public final class OverdueCheck {
     private record Check(Replica replica, long lastPosition, long dueNanos) {}
 
     private final NodeContext context;
-    private final ArrayDeque<Check> checks = new ArrayDeque<>();
+    private final TicketQueue<Check> checks = new TicketQueue<>();
     private boolean isStepScheduled;
 
     public OverdueCheck(NodeContext context) {
         this.context = context;
     }
 
-    /** Schedules a check of the replica if it has unfinished work. */
-    public void scheduleCheck(Replica replica) {
-        if (replica.getWorkKinds() != 0 && !replica.isIndexRequested() && !replica.getActivity().isAwaitingCheck) {
-            replica.getActivity().isAwaitingCheck = true;
-            checks.add(new Check(
+    /** Schedules a check of the replica if it has unfinished work, and otherwise ends the check that is scheduled. */
+    public void updateCheck(Replica replica) {
+        Activity activity = replica.getActivity();
+        boolean isScheduled = activity.checkTicket != TicketQueue.NO_TICKET;
+        if (replica.getWorkKinds() == 0) {
+            if (isScheduled) {
+                removeCheck(activity);
+                context.replicas().updateWorkIndex(replica);
+            }
+        } else if (!isScheduled && !replica.isIndexRequested()) {
+            activity.checkTicket = checks.addElement(new Check(
                     replica,
                     replica.getLastPosition(),
                     context.getNowNanos() + context.getIntervals().getSettleNanos()));
         }
+    }
+
+    private void removeCheck(Activity activity) {
+        checks.removeElement(activity.checkTicket);
+        activity.checkTicket = TicketQueue.NO_TICKET;
     }
 
     /** Called once per tick. */
@@ -45,24 +57,21 @@ public final class OverdueCheck {
         long nowNanos = context.getNowNanos();
         int overdueCount = 0;
         isStepScheduled = false;
-        while (!checks.isEmpty()
-                && (checks.element().dueNanos() <= nowNanos
-                        || checks.element().replica().getWorkKinds() == 0)) {
+        for (Check check; (check = checks.peekFirst()) != null && check.dueNanos() <= nowNanos; ) {
             if (overdueCount == MAX_OVERDUE_PER_STEP) {
                 isStepScheduled = true;
                 context.runtime().timers().scheduleAfter(context.getIntervals().getStepNanos(), this::runStep);
                 return;
             }
-            Check check = checks.remove();
             Replica replica = check.replica();
-            replica.getActivity().isAwaitingCheck = false;
+            removeCheck(replica.getActivity());
             boolean hasProgressed = replica.getLastPosition() > check.lastPosition()
                     && replica.getStablePosition() >= check.lastPosition()
                     && !WorkKind.BEHIND.isIn(replica.getWorkKinds());
             if (hasProgressed) {
-                scheduleCheck(replica);
+                updateCheck(replica);
             } else {
-                overdueCount += replica.getWorkKinds() == 0 ? 0 : 1;
+                overdueCount++;
                 context.replicas().updateWorkIndex(replica);
             }
         }

@@ -1,5 +1,6 @@
 package io.kopra.core.coordinator;
 
+import com.google.common.collect.Streams;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
@@ -13,7 +14,7 @@ import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.SiteSets;
-import java.util.ArrayDeque;
+import io.kopra.core.runtime.TicketQueue;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -54,23 +55,27 @@ public final class ChangeLog {
     }
 
     private final NodeContext context;
-    private final ArrayDeque<RecentAccept> recentAccepts = new ArrayDeque<>();
+    private final TicketQueue<RecentAccept> recentAccepts = new TicketQueue<>();
     private final StoredLists readerLists;
     private final StoredLists backlogLists;
     private final ListedGroups listedGroups;
     private long settledSequence;
+
+    /** The batch of the latest accept, also if that has left {@link #recentAccepts}. */
+    private long lastSequence;
+
     private boolean isSettling;
 
     public ChangeLog(NodeContext context, RecoveredState recovered) {
         this.context = context;
         for (RecoveredState.LoggedAccept accept : recovered.unsettledAccepts()) {
             int shard = context.topology().computeShard(accept.groupId());
-            recentAccepts.add(new RecentAccept(
+            appendAccept(new RecentAccept(
                     accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), Audience.EVERY_PEER, null));
         }
-        settledSequence = recentAccepts.isEmpty()
-                ? recovered.lastSequence()
-                : recentAccepts.element().sequence() - 1;
+        RecentAccept oldest = recentAccepts.peekFirst();
+        settledSequence = oldest == null ? recovered.lastSequence() : oldest.sequence() - 1;
+        lastSequence = Math.max(lastSequence, settledSequence);
         readerLists = new StoredLists(context, ChangeListKind.READER, settledSequence);
         backlogLists = new StoredLists(context, ChangeListKind.BACKLOG, settledSequence);
         listedGroups = new ListedGroups(context);
@@ -79,7 +84,7 @@ public final class ChangeLog {
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
     public void addAccept(Replica replica, Mark accept, boolean hasEntries, Audience audience) {
         int delegatedSites = findDelegatedSites(replica, accept, hasEntries) & ~audience.readerSites();
-        recentAccepts.add(new RecentAccept(
+        replica.getActivity().acceptTicket = appendAccept(new RecentAccept(
                 context.batches().getSyncedSequence(),
                 context.getNowNanos(),
                 replica.getGroupId(),
@@ -87,6 +92,22 @@ public final class ChangeLog {
                 accept,
                 new Audience(audience.readerSites(), audience.skippedSites() | delegatedSites),
                 replica.getActivity()));
+    }
+
+    private long appendAccept(RecentAccept accept) {
+        lastSequence = accept.sequence();
+        return recentAccepts.addElement(accept);
+    }
+
+    /** Notes the leader's report that {@code heldSites} hold {@code accept}, and drops it if no other site needs it. */
+    public void noteHeldAccept(Replica replica, Mark accept, int heldSites) {
+        Activity activity = replica.getActivity();
+        activity.heldAccept = accept;
+        activity.heldSites = heldSites;
+        RecentAccept latest = recentAccepts.findElement(activity.acceptTicket);
+        if (latest != null && findMissingSites(latest) == 0) {
+            recentAccepts.removeElement(activity.acceptTicket);
+        }
     }
 
     /**
@@ -114,7 +135,7 @@ public final class ChangeLog {
         report.heldAccept = logEnd;
         report.heldSites = heldSites;
         context.batches()
-                .runAfterLazySync(() -> recentAccepts.add(new RecentAccept(
+                .runAfterLazySync(() -> appendAccept(new RecentAccept(
                         context.batches().getSyncedSequence(),
                         context.getNowNanos(),
                         replica.getGroupId(),
@@ -131,7 +152,7 @@ public final class ChangeLog {
 
     /** Returns the first WAL batch from which recovery must rebuild the recent accepts. */
     public long getNeededSequence() {
-        RecentAccept oldest = recentAccepts.peek();
+        RecentAccept oldest = recentAccepts.peekFirst();
         return oldest == null ? context.batches().getSyncedSequence() + 1 : oldest.sequence();
     }
 
@@ -141,9 +162,7 @@ public final class ChangeLog {
     }
 
     long getLastSequence() {
-        return recentAccepts.isEmpty()
-                ? settledSequence
-                : recentAccepts.getLast().sequence();
+        return lastSequence;
     }
 
     /** Settles the accepts that every peer holds or that are older than the settle time. Called once per tick. */
@@ -169,21 +188,15 @@ public final class ChangeLog {
         storeLists(sequence);
     }
 
-    /** Returns the last batch before the first accept that a peer may still come to hold, or 0 if there is none. */
+    /** Returns the last batch before the first accept that a peer may still come to hold. */
     private long findSettleableSequence() {
         long cutoffNanos = context.getNowNanos() - context.getIntervals().getSettleNanos();
-        long sequence = 0;
-        long previousSequence = 0;
         for (RecentAccept accept : recentAccepts) {
-            if (accept.sequence() > sequence) {
-                previousSequence = sequence;
-                sequence = accept.sequence();
-            }
             if (accept.loggedNanos() > cutoffNanos && findMissingSites(accept) != 0) {
-                return previousSequence;
+                return accept.sequence() - 1;
             }
         }
-        return sequence;
+        return lastSequence;
     }
 
     private int findMissingSites(RecentAccept accept) {
@@ -201,8 +214,8 @@ public final class ChangeLog {
             isSettling = false;
             settledSequence = sequence;
 
-            while (!recentAccepts.isEmpty() && recentAccepts.element().sequence() <= sequence) {
-                recentAccepts.remove();
+            for (RecentAccept oldest; (oldest = recentAccepts.peekFirst()) != null && oldest.sequence() <= sequence; ) {
+                recentAccepts.removeFirst();
             }
         });
     }
@@ -236,7 +249,7 @@ public final class ChangeLog {
     /** Returns whether the peer lacks a recent accept that it should have had by now. */
     boolean hasOverdueAccept(Peer peer) {
         long cutoffNanos = context.getNowNanos() - context.getIntervals().getRetryNanos();
-        return recentAccepts.stream()
+        return Streams.stream(recentAccepts)
                 .takeWhile(accept -> accept.loggedNanos() < cutoffNanos)
                 .anyMatch(accept -> isMissedBy(peer, accept));
     }

@@ -193,9 +193,7 @@ public final class Acceptor {
     public void handleSettled(Replica replica, Settled settled) {
         long commitPosition = 0;
         if (settled.hasHeld()) {
-            Activity activity = replica.getActivity();
-            activity.heldAccept = settled.getHeld();
-            activity.heldSites = settled.getHeldSites();
+            changeLog.noteHeldAccept(replica, settled.getHeld(), settled.getHeldSites());
             if (Ballots.isSame(settled.getHeld().getBallot(), replica.getAcceptedBallot())) {
                 commitPosition = settled.getHeld().getPosition();
             }

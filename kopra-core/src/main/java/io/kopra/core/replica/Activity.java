@@ -1,6 +1,7 @@
 package io.kopra.core.replica;
 
 import io.kopra.core.proto.Mark;
+import io.kopra.core.runtime.TicketQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Volatile hints about a group in use. They are dropped when the group is idle, and start again from nothing. */
@@ -9,6 +10,9 @@ public final class Activity {
     public @Nullable Mark heldAccept;
 
     public int heldSites;
+
+    /** The ticket of the group's latest accept in the recent change list. */
+    public long acceptTicket = TicketQueue.NO_TICKET;
 
     /** By site, the durable applied positions that full replicas have reported in {@link #appliedEpoch}. */
     public long @Nullable [] appliedPositions;
@@ -27,8 +31,8 @@ public final class Activity {
     public int electionCount;
     /** The earliest time of another election at {@link #electionCommitPosition}. */
     public long backoffEndNanos;
-    /** The replica is in the queue of those that are checked for overdue work. */
-    public boolean isAwaitingCheck;
+    /** The replica's ticket in the queue of those that are checked for overdue work, if it is there. */
+    public long checkTicket = TicketQueue.NO_TICKET;
 
     /** This replica has served a local read since it last told the leader so. */
     public boolean hasServedRead;

@@ -50,6 +50,9 @@ public final class BatchWriter {
     private long syncedVoteSequence;
     private long expiredSequence;
     private long redoSequence;
+    private long agedSequence;
+    private long agingSequence;
+    private long nextAgingNanos;
     private long walBytes;
     private long unwrittenBytes;
 
@@ -61,6 +64,7 @@ public final class BatchWriter {
         syncedSequence = lastSequence;
         writtenSequence = lastSequence;
         expiredSequence = lastSequence;
+        agingSequence = lastSequence;
         // Retained entries stay on the heap while their records are in the window, so it also bounds memory.
         NodeSettings.Capacity capacity = runtime.settings().capacity();
         redoWindowBytes = Math.min(capacity.maxRedoBytes(), capacity.maxBufferedBytes());
@@ -86,6 +90,11 @@ public final class BatchWriter {
     /** Returns the last batch that has left the redo window. */
     long getExpiredSequence() {
         return expiredSequence;
+    }
+
+    /** Returns a batch that was submitted at least the settle time ago, and under load at most twice that. */
+    long getAgedSequence() {
+        return agedSequence;
     }
 
     /** Moves every batch so far, the open one included, out of the redo window. */
@@ -223,6 +232,7 @@ public final class BatchWriter {
         unwrittenBytes += batchBytes;
         unsyncedSubmitNanos.add(runtime.getNowNanos());
         advanceRedoWindow(sequence, batchBytes);
+        advanceAgedSequence(sequence);
         runtime.events().countEvent(EventCounts.Event.WAL_BATCHES);
         Runnable onSynced = () -> {
             unsyncedSubmitNanos.remove();
@@ -236,6 +246,15 @@ public final class BatchWriter {
             afterWrite.forEach(Runnable::run);
         };
         runtime.environment().storage().submitBatch(batch, onSynced, onWritten);
+    }
+
+    private void advanceAgedSequence(long sequence) {
+        long nowNanos = runtime.getNowNanos();
+        if (nowNanos >= nextAgingNanos) {
+            agedSequence = agingSequence;
+            agingSequence = sequence;
+            nextAgingNanos = nowNanos + runtime.intervals().getSettleNanos();
+        }
     }
 
     private void advanceRedoWindow(long sequence, long batchBytes) {

@@ -82,6 +82,11 @@ public final class Replica {
     Replica newerDirty;
 
     long nextVisitNanos;
+    long evictionTicket;
+
+    /** The group had not been written for some time when it was loaded, so its next write is unlikely to come soon. */
+    boolean isCold;
+
     int pinCount;
     boolean isReferenced;
     boolean isChanged;

@@ -8,14 +8,18 @@ import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Placement;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.runtime.TicketQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,7 +42,7 @@ public final class ReplicaCache {
 
     private static final int MAX_WAITING_ACTIONS = 100_000;
 
-    /** Idle replicas leave the heap once it holds this fraction of its limit, so that they are collected young. */
+    /** Idle replicas leave the heap once this fraction of its limit has been queued after them, so that they are collected young. */
     private static final int IDLE_LIMIT_DIVISOR = 128;
 
     private static final int HEADERS_PER_CACHED_GROUP = 4;
@@ -49,7 +53,10 @@ public final class ReplicaCache {
     private final Map<String, Replica> replicas = new HashMap<>();
     private final Map<String, List<Consumer<Replica>>> loadingGroups = new HashMap<>();
     /** Every cached replica that is not being evicted, in second-chance order. */
-    private final ArrayDeque<Replica> evictionQueue = new ArrayDeque<>();
+    private final TicketQueue<Replica> evictionQueue = new TicketQueue<>();
+
+    /** The replicas that {@link #evictIfCold} has chosen for the open batch. */
+    private final List<Replica> coldReplicas = new ArrayList<>();
 
     private final DirtyList dirtyReplicas = new DirtyList();
     private final HeaderCache headers;
@@ -176,7 +183,9 @@ public final class ReplicaCache {
         droppingShards.or(idleShards);
         batches.runAfterWrite(() -> {
             // Evictions that were under way have ended by now, so none can return a dropped replica to the queue.
-            evictionQueue.removeIf(replica -> idleShards.get(replica.getShard()));
+            candidates.stream()
+                    .filter(replica -> idleShards.get(replica.getShard()))
+                    .forEach(replica -> evictionQueue.removeElement(replica.evictionTicket));
             droppingShards.andNot(idleShards);
         });
         return idleShards;
@@ -184,12 +193,13 @@ public final class ReplicaCache {
 
     private void insertReplica(Replica replica) {
         replicas.put(replica.getGroupId(), replica);
+        replica.isCold = replica.lastSequence <= batches.getAgedSequence();
         queueForEviction(replica, runtime.getNowNanos());
     }
 
     private void queueForEviction(Replica replica, long nowNanos) {
         replica.nextVisitNanos = nowNanos + runtime.intervals().getTickNanos();
-        evictionQueue.add(replica);
+        replica.evictionTicket = evictionQueue.addElement(replica);
     }
 
     private ByteString cacheHeader(Replica replica) {
@@ -265,6 +275,28 @@ public final class ReplicaCache {
         updateWorkIndex(replica);
     }
 
+    /**
+     * Has a cold replica evicted with the next batch, once its write is stable. It is then still in the processor's
+     * caches, and the garbage collector has fewer replicas to copy (journal/retirement.md).
+     */
+    public void evictIfCold(Replica replica) {
+        if (replica.isCold && hasFinishedWrite(replica)) {
+            replica.isCold = false;
+            coldReplicas.add(replica);
+        }
+    }
+
+    private static boolean hasFinishedWrite(Replica replica) {
+        // The leader removes readers and promoted sites by the hints in Activity, which an eviction loses.
+        Placement placement = replica.state.getPlacement();
+        return replica.dirtySequence != 0
+                && placement.getPromotedSites() == 0
+                && SiteSets.countSites(placement.getReaderSites()) <= 1
+                && replica.stablePosition > replica.storedStart
+                && replica.getWorkKinds() == 0
+                && !replica.isPinned();
+    }
+
     /** Returns the mask of the {@link WorkKind}s that have gained a key in the store since the previous call. */
     public int pollIndexedKinds() {
         int kinds = indexedKinds;
@@ -318,6 +350,13 @@ public final class ReplicaCache {
         if (!isDue) {
             return;
         }
+        for (Replica replica : coldReplicas) {
+            if (hasFinishedWrite(replica) && evictionQueue.removeElement(replica.evictionTicket)) {
+                replica.isReferenced = false;
+                startEviction(replica);
+            }
+        }
+        coldReplicas.clear();
         requestedWriteBacks.forEach(this::writeBack);
         requestedWriteBacks.clear();
         Replica oldest = dirtyReplicas.peekOldest();
@@ -352,32 +391,38 @@ public final class ReplicaCache {
 
     private void evictReplicas(boolean canWriteBack) {
         int maxCachedGroups = runtime.settings().capacity().maxCachedGroups();
-        int visitCount = Math.min(evictionQueue.size(), 4 * MAX_WRITE_BACKS_PER_BATCH);
+        int visitCount = Math.min(evictionQueue.getSize(), 4 * MAX_WRITE_BACKS_PER_BATCH);
         long nowNanos = runtime.getNowNanos();
-        for (; visitCount > 0 && evictionQueue.size() > maxCachedGroups / IDLE_LIMIT_DIVISOR; visitCount--) {
-            Replica replica = evictionQueue.element();
-            boolean isFull = evictionQueue.size() > maxCachedGroups;
+        for (; visitCount > 0 && evictionQueue.getSpan() > maxCachedGroups / IDLE_LIMIT_DIVISOR; visitCount--) {
+            Replica replica = Objects.requireNonNull(evictionQueue.peekFirst());
+            boolean isFull = evictionQueue.getSize() > maxCachedGroups;
             if (!isFull && nowNanos < replica.nextVisitNanos) {
                 return;
             }
             // A replica whose entries are about to be stable would only write them to the store and delete them again.
-            boolean isSettling = !isFull
-                    && replica.activity != null
-                    && replica.activity.isAwaitingCheck
-                    && replica.getWorkKinds() != 0;
+            boolean isSettling =
+                    !isFull && replica.activity != null && replica.activity.checkTicket != TicketQueue.NO_TICKET;
             if (replica.isReferenced || replica.isPinned() || replica.isChanged || isSettling) {
                 replica.isReferenced = false;
-                queueForEviction(evictionQueue.remove(), nowNanos);
+                evictionQueue.removeFirst();
+                queueForEviction(replica, nowNanos);
             } else if (isStored(replica)) {
-                replicas.remove(evictionQueue.remove().getGroupId());
+                evictionQueue.removeFirst();
+                replicas.remove(replica.getGroupId());
             } else if (canWriteBack) {
-                writeBack(evictionQueue.remove());
-                batches.runAfterWrite(() -> finishEviction(replica));
+                evictionQueue.removeFirst();
+                startEviction(replica);
             } else {
                 batches.startLinger(); // Opens a batch, whose submission continues the eviction.
                 return;
             }
         }
+    }
+
+    /** Writes back a replica that has left the eviction queue, and evicts it once the store has it. */
+    private void startEviction(Replica replica) {
+        writeBack(replica);
+        batches.runAfterWrite(() -> finishEviction(replica));
     }
 
     private void finishEviction(Replica replica) {

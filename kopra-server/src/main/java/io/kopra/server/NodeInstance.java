@@ -7,6 +7,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.Node;
 import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.proto.Frame;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
@@ -18,6 +19,7 @@ import io.kopra.server.service.KopraService;
 import io.kopra.server.service.RequestQueue;
 import io.kopra.server.service.RpcServer;
 import io.kopra.server.service.StatusCollector;
+import io.kopra.server.transport.FrameReceiver;
 import io.kopra.server.transport.PeerDialer;
 import io.kopra.server.transport.PeerNetwork;
 import io.kopra.server.transport.PeerService;
@@ -74,8 +76,12 @@ final class NodeInstance {
         loop = new EventLoop(config.protocol().iterationInterval(), failureHandler);
         NodeTls tls = resources.getTls();
         PeerDialer dialer = new PeerDialer(
-                tls == null ? null : tls.getClientContext(), config.network().dialAddresses());
-        network = new PeerNetwork(loop, resources.getIoThreads(), dialer, traffic);
+                config.network().address(),
+                tls == null ? null : tls.getClientContext(),
+                config.network().dialAddresses());
+        FrameReceiver receiver = new FrameReceiver(
+                loop, this::receiveFrame, () -> monitor.getShardMap().getClusterId(), traffic);
+        network = new PeerNetwork(loop, resources.getIoThreads(), dialer, receiver, traffic);
         storage = DiskStorage.open(
                 resources.getDataDirectory(),
                 config.storage().createSettings(Runtime.getRuntime().maxMemory()),
@@ -90,7 +96,7 @@ final class NodeInstance {
                     config.network().listenAddress(),
                     tls == null ? null : tls.getServerContext(),
                     resources.getIoThreads(),
-                    createServices(config));
+                    createServices(config, receiver));
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;
@@ -150,7 +156,11 @@ final class NodeInstance {
                 this::reportDataLoss);
     }
 
-    private RpcServer.Services createServices(NodeConfig config) {
+    private void receiveFrame(Frame frame) {
+        node.receiveFrame(frame);
+    }
+
+    private RpcServer.Services createServices(NodeConfig config, FrameReceiver receiver) {
         return new RpcServer.Services(
                 new KopraService(loop, requests, monitor::getShardMap),
                 new AdminService(
@@ -158,8 +168,7 @@ final class NodeInstance {
                         node,
                         this::readStatusWithUsage,
                         new StatusCollector(config.network(), monitor::getShardMap)),
-                new PeerService(
-                        loop, node::receiveFrame, () -> monitor.getShardMap().getClusterId(), traffic));
+                new PeerService(receiver, network));
     }
 
     private Node recoverNode(NodeConfig config) throws IOException {

@@ -17,7 +17,10 @@ import io.kopra.server.observe.RequestMetrics;
 import io.kopra.server.service.KopraService;
 import io.kopra.server.service.RequestQueue;
 import io.kopra.server.service.RpcServer;
+import io.kopra.server.transport.FrameReceiver;
 import io.kopra.server.transport.IoThreads;
+import io.kopra.server.transport.PeerDialer;
+import io.kopra.server.transport.PeerNetwork;
 import io.kopra.server.transport.PeerService;
 import io.kopra.server.transport.TrafficCounters;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -26,6 +29,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -47,6 +51,7 @@ public final class StubServer implements AutoCloseable {
     public final EventLoop loop;
     public final RequestQueue requests;
     public final KopraService kopraService;
+    public final PeerNetwork network;
     public final RpcServer rpcServer;
 
     /** By default, responds at once with success. */
@@ -58,6 +63,10 @@ public final class StubServer implements AutoCloseable {
     private final List<ManagedChannel> channels = new ArrayList<>();
 
     public StubServer(String address, SslContext sslContext) throws IOException {
+        this(address, sslContext, new PeerDialer(address, null, Map.of()));
+    }
+
+    public StubServer(String address, SslContext sslContext, PeerDialer dialer) throws IOException {
         this.address = address;
         loop = new EventLoop(Duration.ofMillis(1), failures::add);
         requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
@@ -71,7 +80,9 @@ public final class StubServer implements AutoCloseable {
                 responses.onCompleted();
             }
         };
-        PeerService peer = new PeerService(loop, frames::add, () -> CLUSTER_ID, traffic);
+        FrameReceiver receiver = new FrameReceiver(loop, frames::add, () -> CLUSTER_ID, traffic);
+        network = new PeerNetwork(loop, ioThreads, dialer, receiver, traffic);
+        PeerService peer = new PeerService(receiver, network);
         rpcServer = new RpcServer(address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, peer));
         loop.start(() -> Long.MAX_VALUE);
     }
@@ -103,6 +114,7 @@ public final class StubServer implements AutoCloseable {
     public void close() throws InterruptedException {
         channels.forEach(ManagedChannel::shutdownNow);
         loop.stop();
+        network.closeLinks();
         rpcServer.stop();
         ioThreads.close();
         clientThreads.close();

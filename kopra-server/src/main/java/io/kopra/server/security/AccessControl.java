@@ -60,45 +60,49 @@ public final class AccessControl extends ServerTransportFilter {
 
     /** Returns the identity of a call that {@link #requireRole} has let through. */
     public static Identity getIdentity(ServerCall<?, ?> call) {
-        return getCredential(call).identity();
+        return getCredential(call.getAttributes()).identity();
     }
 
     /** Returns a refusal if the caller's certificate has expired since the handshake. Streams call this for each message. */
-    public static @Nullable Status checkExpiry(ServerCall<?, ?> call) {
-        long expiryMillis = getCredential(call).expiryMillis();
+    public static @Nullable Status checkExpiry(Attributes attributes) {
+        long expiryMillis = getCredential(attributes).expiryMillis();
         return System.currentTimeMillis() <= expiryMillis
                 ? null
                 : Status.UNAUTHENTICATED.withDescription(
                         "The connection's certificate expired at " + Instant.ofEpochMilli(expiryMillis));
     }
 
-    private static Credential getCredential(ServerCall<?, ?> call) {
-        return Objects.requireNonNull(call.getAttributes().get(CREDENTIAL));
+    /** Returns a refusal of {@code operationName} unless the connection's certificate is valid and has {@code role}. */
+    public static @Nullable Status checkRole(Attributes attributes, Role role, String operationName) {
+        Status refusal = attributes.get(REFUSAL);
+        if (refusal != null) {
+            return refusal;
+        }
+        Identity identity = getCredential(attributes).identity();
+        if (!identity.hasRole(role)) {
+            return Status.PERMISSION_DENIED.withDescription("%s requires role %s, and the certificate has role %s"
+                    .formatted(operationName, role, identity.role()));
+        }
+        return checkExpiry(attributes);
+    }
+
+    private static Credential getCredential(Attributes attributes) {
+        return Objects.requireNonNull(attributes.get(CREDENTIAL));
     }
 
     private record RoleInterceptor(Role requiredRole) implements ServerInterceptor {
         @Override
         public <Q, R> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            Status refusal = checkCall(call);
+            Status refusal = checkRole(
+                    call.getAttributes(),
+                    requiredRole,
+                    call.getMethodDescriptor().getFullMethodName());
             if (refusal != null) {
                 call.close(refusal, new Metadata());
                 return new ServerCall.Listener<>() {};
             }
             return next.startCall(call, headers);
-        }
-
-        private @Nullable Status checkCall(ServerCall<?, ?> call) {
-            Status refusal = call.getAttributes().get(REFUSAL);
-            if (refusal != null) {
-                return refusal;
-            }
-            Identity identity = getIdentity(call);
-            if (!identity.hasRole(requiredRole)) {
-                return Status.PERMISSION_DENIED.withDescription("%s requires role %s, and the certificate has role %s"
-                        .formatted(call.getMethodDescriptor().getFullMethodName(), requiredRole, identity.role()));
-            }
-            return checkExpiry(call);
         }
     }
 }

@@ -65,7 +65,7 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
 
     /** Closes the call and returns true if its certificate has expired. */
     final boolean closeIfExpired() {
-        Status expiry = AccessControl.checkExpiry(call);
+        Status expiry = AccessControl.checkExpiry(call.getAttributes());
         if (expiry != null) {
             closeCall(expiry);
         }

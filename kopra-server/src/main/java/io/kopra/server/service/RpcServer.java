@@ -19,9 +19,9 @@ import io.kopra.client.config.Channels;
 import io.kopra.core.environment.Network;
 import io.kopra.server.security.AccessControl;
 import io.kopra.server.security.Identity.Role;
+import io.kopra.server.transport.AcceptedSockets;
 import io.kopra.server.transport.IoThreads;
 import io.kopra.server.transport.PeerService;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,8 +52,9 @@ public final class RpcServer {
             throws IOException {
         setServing(false);
         InetSocketAddress address = Addresses.parseAddress(listenAddress);
+        AcceptedSockets sockets = new AcceptedSockets();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(address.getHostString(), address.getPort()))
-                .channelType(EpollServerSocketChannel.class)
+                .channelFactory(sockets::createServerSocket)
                 .bossEventLoopGroup(ioThreads.getGroup())
                 .workerEventLoopGroup(ioThreads.getGroup())
                 .directExecutor()
@@ -75,7 +76,7 @@ public final class RpcServer {
                         Role.CLIENT, ProtoReflectionServiceV1.newInstance().bindService()))
                 .addService(requireRole(Role.CLIENT, createAlphaReflectionService()))
                 .addService(requireRole(Role.ADMIN, services.admin().bindService()))
-                .addService(requireRole(Role.NODE, services.peer().bindService()))
+                .addService(requireRole(Role.NODE, services.peer().bindService(sockets)))
                 .build();
         try {
             server.start();

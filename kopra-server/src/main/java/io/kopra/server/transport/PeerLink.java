@@ -5,12 +5,10 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.PeerTransportGrpc;
-import io.kopra.core.proto.StreamOpened;
 import io.netty.channel.EventLoop;
 import java.io.InputStream;
 import java.time.Duration;
@@ -18,13 +16,16 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One lane to one peer. The event loop queues frames, and the link's I/O thread does everything else. Each connection
- * attempt uses a new channel, because gRPC's own reconnection backs off for up to two minutes.
+ * attempt uses a new channel, because gRPC's own reconnection backs off for up to two minutes. While a stream of the
+ * peer takes frames in return, the link sends on that, and its own connection stays idle.
  */
 final class PeerLink {
     private static final Logger LOGGER = Logger.getLogger(PeerLink.class.getName());
@@ -35,10 +36,7 @@ final class PeerLink {
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
     /** Frames are passed on while gRPC holds less than this. */
-    private static final int MAX_UNSENT_BYTES = 1 << 20;
-
-    private static final MethodDescriptor<InputStream, StreamOpened> METHOD =
-            ServiceDefinitions.withEncodedRequests(PeerTransportGrpc.getStreamFramesMethod());
+    static final int MAX_UNSENT_BYTES = 1 << 20;
 
     private record QueuedFrame(InputStream bytes, int byteCount) {}
 
@@ -46,21 +44,30 @@ final class PeerLink {
     private final Lane lane;
     private final EventLoop ioThread;
     private final PeerDialer dialer;
+    private final FrameReceiver receiver;
     private final TrafficCounters counters;
     private final long maxQueuedBytes;
     private final Queue<QueuedFrame> queuedFrames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
     private @Nullable Connection connection;
+    private @Nullable AcceptedStream returnStream;
     private boolean isRetryPending;
     private boolean isClosed;
     private Status.Code lastLoggedCode = Status.Code.OK;
 
-    PeerLink(String address, Lane lane, EventLoop ioThread, PeerDialer dialer, TrafficCounters counters) {
+    PeerLink(
+            String address,
+            Lane lane,
+            EventLoop ioThread,
+            PeerDialer dialer,
+            FrameReceiver receiver,
+            TrafficCounters counters) {
         this.address = address;
         this.lane = lane;
         this.ioThread = ioThread;
         this.dialer = dialer;
+        this.receiver = receiver;
         this.counters = counters;
         this.maxQueuedBytes = getMaxQueuedBytes(lane);
     }
@@ -92,20 +99,42 @@ final class PeerLink {
         ioThread.execute(this::sendQueuedFrames);
     }
 
+    /** Sends on {@code stream} until it ends or a newer one replaces it. Any thread may call this. */
+    void adoptStream(AcceptedStream stream) {
+        stream.attachLink(this);
+        ioThread.execute(() -> {
+            returnStream = stream;
+            sendQueuedFrames();
+        });
+    }
+
     /** Any thread may call this. */
     void requestClose() {
         ioThread.execute(() -> {
             isClosed = true;
             closeConnection();
+            if (returnStream != null) {
+                returnStream.closeStream(Status.OK);
+            }
         });
     }
 
     private void sendQueuedFrames() {
+        if (returnStream != null && returnStream.isOpen()) {
+            sendWhileReady(returnStream::isReady, returnStream::sendFrame);
+            return;
+        }
         if (connection == null && !isRetryPending && !isClosed && !queuedFrames.isEmpty()) {
             openConnection();
         }
-        for (QueuedFrame frame; connection != null && connection.call.isReady() && (frame = pollFrame()) != null; ) {
-            connection.call.sendMessage(frame.bytes());
+        if (connection != null) {
+            sendWhileReady(connection.call::isReady, connection.call::sendMessage);
+        }
+    }
+
+    private void sendWhileReady(BooleanSupplier isReady, Consumer<InputStream> sendMessage) {
+        for (QueuedFrame frame; isReady.getAsBoolean() && (frame = pollFrame()) != null; ) {
+            sendMessage.accept(frame.bytes());
             counters.sentFrames.increment();
             counters.sentBytes.add(frame.byteCount());
         }
@@ -130,12 +159,10 @@ final class PeerLink {
         }
         Connection attempt = new Connection(channel);
         connection = attempt;
-        Metadata headers = new Metadata();
-        headers.put(PeerService.LANE_HEADER, lane.name());
-        attempt.call.start(attempt, headers);
+        attempt.call.start(attempt, dialer.createHeaders(address, lane));
         attempt.call.request(1);
         runAfterDelay(OPEN_TIMEOUT, () -> {
-            if (connection == attempt && !attempt.isOpened) {
+            if (connection == attempt && attempt.reader == null) {
                 recordFailure(Status.DEADLINE_EXCEEDED.withDescription("No handshake within " + OPEN_TIMEOUT));
             }
         });
@@ -177,20 +204,37 @@ final class PeerLink {
     }
 
     /** One attempt. A failed name lookup calls the listener on another thread, so each callback moves to the link's. */
-    private final class Connection extends ClientCall.Listener<StreamOpened> {
+    private final class Connection extends ClientCall.Listener<InputStream> implements FrameReceiver.Source {
         private final ManagedChannel channel;
-        private final ClientCall<InputStream, StreamOpened> call;
-        private boolean isOpened;
+        private final ClientCall<InputStream, InputStream> call;
+
+        /** Null until the peer has confirmed the stream. */
+        private FrameReceiver.@Nullable Reader reader;
 
         Connection(ManagedChannel channel) {
             this.channel = channel;
-            this.call = channel.newCall(METHOD, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
+            this.call = channel.newCall(PeerService.METHOD, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
         }
 
         @Override
-        public void onMessage(StreamOpened message) {
+        public void requestFrame() {
+            call.request(1);
+        }
+
+        @Override
+        public void closeStream(Status status) {
+            runIfCurrent(() -> recordFailure(status));
+        }
+
+        /** Unlike the other callbacks, this one always runs on the link's I/O thread. */
+        @Override
+        public void onMessage(InputStream message) {
+            if (reader != null) {
+                reader.readFrame(message);
+                return;
+            }
+            reader = receiver.startReading(this, lane, dialer.authenticateCallee(call.getAttributes()));
             runIfCurrent(() -> {
-                isOpened = true;
                 // After a refusal, the stream opens and is refused again at each attempt.
                 if (lastLoggedCode != Status.Code.OK && lastLoggedCode != Status.Code.FAILED_PRECONDITION) {
                     lastLoggedCode = Status.Code.OK;
@@ -206,7 +250,7 @@ final class PeerLink {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
-            runIfCurrent(() -> recordFailure(status));
+            closeStream(status);
         }
 
         private void runIfCurrent(Runnable task) {

@@ -30,11 +30,12 @@ public final class ServiceDefinitions {
 
     public static <R> ServerMethodDefinition<InputStream, R> bindMethod(
             MethodDescriptor<?, R> method, ServerCallHandler<InputStream, R> handler) {
-        return ServerMethodDefinition.create(withEncodedRequests(method), handler);
+        return ServerMethodDefinition.create(
+                method.toBuilder(UNDECODED, method.getResponseMarshaller()).build(), handler);
     }
 
-    static <R> MethodDescriptor<InputStream, R> withEncodedRequests(MethodDescriptor<?, R> method) {
-        return method.toBuilder(UNDECODED, method.getResponseMarshaller()).build();
+    static MethodDescriptor<InputStream, InputStream> withEncodedMessages(MethodDescriptor<?, ?> method) {
+        return method.toBuilder(UNDECODED, UNDECODED).build();
     }
 
     /** Keeps the schema of {@code service}, which reflection serves. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
+import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.MetadataUtils;
 import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
@@ -32,26 +33,34 @@ class PeerNetworkTest {
     /** Is never resolved: the dial addresses map it to the receiver's port. */
     private static final String PEER_ADDRESS = "peer.invalid:7400";
 
+    /** Lower than {@link #PEER_ADDRESS}, so the sender opens the live connection that both use. */
+    private static final String SENDER_ADDRESS = "caller.invalid:7400";
+
     private NodeTls tls;
     private StubServer sender;
     private StubServer receiver;
-    private PeerNetwork network;
 
     @BeforeEach
     void startNodes(@TempDir Path directory) throws IOException {
         Duration validity = Duration.ofDays(1);
         tls = new NodeTls(CertificateAuthority.createAuthority(directory, validity)
-                .issueNodeCertificate("node", List.of("peer.invalid", "127.0.0.1"), validity));
-        sender = new StubServer(Fixtures.findFreeAddress(), null);
-        receiver = new StubServer(Fixtures.findFreeAddress(), tls.getServerContext());
-        PeerDialer dialer = new PeerDialer(tls.getClientContext(), Map.of(PEER_ADDRESS, receiver.address));
-        network = new PeerNetwork(sender.loop, sender.ioThreads, dialer, sender.traffic);
+                .issueNodeCertificate("node", List.of("peer.invalid", "caller.invalid", "127.0.0.1"), validity));
+        String senderAddress = Fixtures.findFreeAddress();
+        receiver = new StubServer(
+                Fixtures.findFreeAddress(),
+                tls.getServerContext(),
+                new PeerDialer(PEER_ADDRESS, tls.getClientContext(), Map.of(SENDER_ADDRESS, senderAddress)));
+        startSender(senderAddress);
+    }
+
+    private void startSender(String address) throws IOException {
+        PeerDialer dialer =
+                new PeerDialer(SENDER_ADDRESS, tls.getClientContext(), Map.of(PEER_ADDRESS, receiver.address));
+        sender = new StubServer(address, tls.getServerContext(), dialer);
     }
 
     @AfterEach
     void stopNodes() throws InterruptedException {
-        sender.loop.stop();
-        network.closeLinks();
         receiver.close();
         sender.close();
     }
@@ -88,7 +97,8 @@ class PeerNetworkTest {
             return getTotal(sender, "sent_frames") >= 16 && getTotal(sender, "dropped_frames") > 50;
         });
 
-        assertThat(getTotal(receiver, "received_frame_bytes")).isLessThan(2 * PeerService.MAX_QUEUED_BYTES_PER_STREAM);
+        assertThat(getTotal(receiver, "received_frame_bytes"))
+                .isLessThan(2 * FrameReceiver.MAX_QUEUED_BYTES_PER_STREAM);
         assertThat(getTotal(sender, "sent_frames")).isLessThan(25);
         long receivedCount = getTotal(receiver, "received_frames");
         sendFrame(Lane.CONTROL, createFrame(42).build());
@@ -120,8 +130,8 @@ class PeerNetworkTest {
     void reopensALinkThatWasClosedAsIdle() throws Exception {
         sendFrame(Lane.LIVE, createFrame(1).build());
         takeNext(receiver.frames);
-        sender.loop.submitEvent(Priority.LIVE, network::closeIdleLinks);
-        sender.loop.submitEvent(Priority.LIVE, network::closeIdleLinks);
+        sender.loop.submitEvent(Priority.LIVE, sender.network::closeIdleLinks);
+        sender.loop.submitEvent(Priority.LIVE, sender.network::closeIdleLinks);
 
         sendFrame(Lane.LIVE, createFrame(2).build());
 
@@ -130,10 +140,63 @@ class PeerNetworkTest {
     }
 
     @Test
+    void returnsFramesOnTheLiveStreamOfALowerAddress() throws Exception {
+        openLiveStream();
+        // No connection to the sender can be opened from here on.
+        sender.rpcServer.stop();
+        Frame paddedFrame = createPaddedFrame(100 << 10);
+
+        // Several times the flow control limits, in steps that stay below the limit of the queue.
+        for (int step = 0; step < 8; step++) {
+            for (int index = 0; index < 50; index++) {
+                returnFrame(paddedFrame.toBuilder().setSyncedSequence(index).build());
+            }
+            for (int index = 0; index < 50; index++) {
+                assertThat(takeNext(sender.frames).getSyncedSequence()).isEqualTo(index);
+            }
+        }
+
+        assertThat(getTotal(receiver, "failed_peer_connections")).isZero();
+    }
+
+    @Test
+    void opensItsOwnConnectionAfterTheReturnStreamEnds() throws Exception {
+        openLiveStream();
+        sender.close();
+        startSender(sender.address);
+
+        waitUntil("a frame arrives", () -> {
+            returnFrame(createFrame(1).build());
+            return !sender.frames.isEmpty();
+        });
+    }
+
+    @Test
+    void returnsNoFrameToACallerOfAnEarlierRelease() throws Exception {
+        var stream = openStreamWithoutReturnAddress();
+        stream.write(createFrame(1).setSenderAddress(SENDER_ADDRESS).build());
+        takeNext(receiver.frames);
+
+        returnFrame(createFrame(2).build());
+
+        assertThat(takeNext(sender.frames).getSyncedSequence()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesAReturnedFrameOfAnotherCluster() throws Exception {
+        openLiveStream();
+
+        returnFrame(createFrame(1).setClusterId("other").build());
+
+        waitUntil("the stream is closed", () -> getTotal(sender, "failed_peer_connections") == 1);
+        assertThat(sender.frames).isEmpty();
+    }
+
+    @Test
     void dropsFramesToAMalformedAddress() throws Exception {
         sender.loop.submitEvent(
                 Priority.LIVE,
-                () -> network.sendFrame("", Lane.LIVE, createFrame(1).build()));
+                () -> sender.network.sendFrame("", Lane.LIVE, createFrame(1).build()));
 
         waitUntil("the frame is dropped", () -> getTotal(sender, "dropped_frames") == 1);
     }
@@ -147,18 +210,32 @@ class PeerNetworkTest {
     }
 
     private void assertRefused(Frame frame, String expectedMessage) throws Exception {
+        var stream = openStreamWithoutReturnAddress();
+        stream.write(frame);
+        assertThatThrownBy(stream::read).hasMessageContainingAll("FAILED_PRECONDITION", expectedMessage);
+    }
+
+    private BlockingClientCall<Frame, Frame> openStreamWithoutReturnAddress() throws Exception {
         Metadata headers = new Metadata();
         headers.put(PeerService.LANE_HEADER, Lane.LIVE.name());
         var stream = PeerTransportGrpc.newBlockingV2Stub(receiver.openChannel(tls.getClientContext()))
                 .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
                 .streamFrames();
         stream.read();
-        stream.write(frame);
-        assertThatThrownBy(stream::read).hasMessageContainingAll("FAILED_PRECONDITION", expectedMessage);
+        return stream;
+    }
+
+    private void openLiveStream() throws InterruptedException {
+        sendFrame(Lane.LIVE, createFrame(0).build());
+        takeNext(receiver.frames);
+    }
+
+    private void returnFrame(Frame frame) {
+        receiver.loop.submitEvent(Priority.LIVE, () -> receiver.network.sendFrame(SENDER_ADDRESS, Lane.LIVE, frame));
     }
 
     private void sendFrame(Lane lane, Frame frame) {
-        sender.loop.submitEvent(Priority.LIVE, () -> network.sendFrame(PEER_ADDRESS, lane, frame));
+        sender.loop.submitEvent(Priority.LIVE, () -> sender.network.sendFrame(PEER_ADDRESS, lane, frame));
     }
 
     private static long getTotal(StubServer server, String name) {

@@ -55,7 +55,7 @@ final class BatchStream {
 
     private final String nodeDescription;
     private final ManagedChannel channel;
-    private final EventLoop eventLoop;
+    private final FlushScheduler flushScheduler;
     private final FlushPacer pacer;
     private final Listener listener;
     private final ClientCall<RequestBatch, ResponseBatch> call;
@@ -71,10 +71,10 @@ final class BatchStream {
     private volatile boolean hasReceivedBytes;
 
     BatchStream(
-            String nodeDescription, ManagedChannel channel, EventLoop eventLoop, FlushPacer pacer, Listener listener) {
+            String nodeDescription, ManagedChannel channel, EventLoop eventLoop, FlushScheduler flushScheduler, FlushPacer pacer, Listener listener) {
         this.nodeDescription = nodeDescription;
         this.channel = channel;
-        this.eventLoop = eventLoop;
+        this.flushScheduler = flushScheduler;
         this.pacer = pacer;
         this.listener = listener;
         // The callbacks already come from this thread; queueing them keeps them from re-entering a caller.
@@ -111,7 +111,6 @@ final class BatchStream {
         return result;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The flush is never cancelled.
     void enqueueOperation(Operation operation) {
         unsentOperations.add(operation);
         if (isFlushScheduled || !isConnected) {
@@ -120,12 +119,7 @@ final class BatchStream {
         isFlushScheduled = true;
         // A caller with one request at a time gains nothing from waiting.
         boolean isIdle = sentOperations.size() == sentWatchCount;
-        long delayNanos = isIdle ? 0 : pacer.reserveWrite(System.nanoTime());
-        if (delayNanos == 0) {
-            eventLoop.execute(this::runScheduledFlush);
-        } else {
-            eventLoop.schedule(this::runScheduledFlush, delayNanos, TimeUnit.NANOSECONDS);
-        }
+        flushScheduler.scheduleFlush(this::runScheduledFlush, isIdle ? 0 : pacer.reserveWrite(System.nanoTime()));
     }
 
     void sendProbe() {

@@ -32,6 +32,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private final ClientOptions options;
     private final ChannelFactory channels;
     private final EventLoop eventLoop;
+    private final FlushScheduler flushScheduler;
     private final PositionMemory positions = new PositionMemory();
     private final RerunPermits rerunPermits = new RerunPermits();
     private final AtomicInteger inFlightCount = new AtomicInteger();
@@ -50,8 +51,10 @@ final class Dispatcher implements NodeEndpoint.Listener {
         ChannelFactory channelFactory = new ChannelFactory(config, "kopra-client-" + config.site(), 1);
         channels = channelFactory;
         eventLoop = channelFactory.getEventLoop();
+        FlushScheduler scheduler = new FlushScheduler(eventLoop);
+        flushScheduler = scheduler;
         router = new Router(
-                config, address -> new NodeEndpoint(address, channelFactory, this::computeFlushIntervalNanos, this));
+                config, address -> new NodeEndpoint(address, channelFactory, scheduler, this::computeFlushIntervalNanos, this));
         // The remaining quarter of the limit stays available to other groups.
         int maxHeldCount = options.maxInFlightRequests() - options.maxInFlightRequests() / 4;
         throttle = new CommitThrottle(eventLoop, maxHeldCount, this::routeOperation, this::finishOperation);
@@ -102,7 +105,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
                     "The client is at its in-flight limit of %d requests or %d bytes"
                             .formatted(options.maxInFlightRequests(), options.maxInFlightBytes()));
         }
-        eventLoop.execute(() -> {
+        flushScheduler.submitTask(() -> {
             if (!throttle.tryHoldOperation(operation)) {
                 routeOperation(operation);
             }

@@ -31,6 +31,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private final String address;
     private final ChannelFactory channels;
+    private final FlushScheduler flushScheduler;
     private final LongSupplier flushIntervalNanos;
     private final Listener listener;
     private @Nullable BatchStream mainStream;
@@ -45,9 +46,10 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
 
-    NodeEndpoint(String address, ChannelFactory channels, LongSupplier flushIntervalNanos, Listener listener) {
+    NodeEndpoint(String address, ChannelFactory channels, FlushScheduler flushScheduler, LongSupplier flushIntervalNanos, Listener listener) {
         this.address = address;
         this.channels = channels;
+        this.flushScheduler = flushScheduler;
         this.flushIntervalNanos = flushIntervalNanos;
         this.listener = listener;
     }
@@ -156,7 +158,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private BatchStream openStream() {
         FlushPacer pacer = new FlushPacer(flushIntervalNanos, System.nanoTime());
         return new BatchStream(
-                channels.describeNode(address), channels.createChannel(address), channels.getEventLoop(), pacer, this);
+                channels.describeNode(address), channels.createChannel(address), channels.getEventLoop(), flushScheduler, pacer, this);
     }
 
     private void closeBulkStream(String cause) {

@@ -55,6 +55,7 @@ public final class Messenger {
     private final List<Channel> queuedChannels = new ArrayList<>();
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
     private final ArrayDeque<GroupMessage> localMessages = new ArrayDeque<>();
+    private final FramePacer pacer = new FramePacer();
     private long groupMessageCount;
 
     /** {@code headerFactory} returns a frame with the fields that describe the sender. */
@@ -129,6 +130,7 @@ public final class Messenger {
             queuedChannels.add(channel);
         }
         channel.frameBytes += messageBytes;
+        pacer.countMessage();
         return channel.frame;
     }
 
@@ -139,16 +141,28 @@ public final class Messenger {
     /** Sends the frames that are due by {@code dueNanos}, and returns when the next one is. */
     public long flushFrames(long dueNanos) {
         long nextDueNanos = Long.MAX_VALUE;
+        long nowNanos = runtime.getNowNanos();
+        long earliestPacedNanos = pacer.getEarliestSendNanos(nowNanos);
         for (Channel channel : queuedChannels) {
-            if (channel.dueNanos <= dueNanos) {
+            boolean isPaced = isPaced(channel);
+            long sendNanos = isPaced ? Math.max(channel.dueNanos, earliestPacedNanos) : channel.dueNanos;
+            if (sendNanos <= dueNanos) {
                 sendFrame(channel);
                 channel.isQueued = false;
+                if (isPaced) {
+                    pacer.recordSend(nowNanos);
+                }
             } else {
-                nextDueNanos = Math.min(nextDueNanos, channel.dueNanos);
+                nextDueNanos = Math.min(nextDueNanos, sendNanos);
             }
         }
         queuedChannels.removeIf(channel -> !channel.isQueued);
         return nextDueNanos;
+    }
+
+    private boolean isPaced(Channel channel) {
+        Peer peer = topology.findPeer(channel.memberId);
+        return channel.lane == Lane.LIVE && peer != null && FramePacer.isDistant(peer);
     }
 
     private void sendFrame(Channel channel) {

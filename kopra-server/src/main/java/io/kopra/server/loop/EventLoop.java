@@ -3,6 +3,7 @@ package io.kopra.server.loop;
 import io.kopra.core.environment.Workers;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -34,6 +35,7 @@ public final class EventLoop {
             .<Queue<Runnable>>map(_ -> new ConcurrentLinkedQueue<>())
             .toList();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+    private final List<Runnable> nextFlushTasks = new ArrayList<>();
     private final AtomicReference<Wakers> wakers = new AtomicReference<>(Wakers.NONE);
     private final long intervalNanos;
     private final Pacer pacer;
@@ -85,6 +87,14 @@ public final class EventLoop {
         flushTasks.add(task);
     }
 
+    /**
+     * Runs {@code task} at the end of the next iteration, which starts within about one interval. Called from a task of
+     * {@link #runAfterIteration}.
+     */
+    public void runAfterNextIteration(Runnable task) {
+        nextFlushTasks.add(task);
+    }
+
     public long getIterationCount() {
         return iterationCount;
     }
@@ -128,13 +138,15 @@ public final class EventLoop {
             for (Runnable task; (task = flushTasks.poll()) != null; ) {
                 task.run();
             }
+            flushTasks.addAll(nextFlushTasks);
+            nextFlushTasks.clear();
             iterationCount = Math.incrementExact(iterationCount);
             if (wasDelayed) {
                 pacer.recordDelay(eventCount);
             }
             workers.dispatchJobs(getNanos());
             wasDelayed = delayUntil(pacer.recordIteration(startNanos));
-            awaitWork(dueNanos);
+            awaitWork(flushTasks.isEmpty() ? dueNanos : Math.min(dueNanos, startNanos + intervalNanos));
         }
     }
 

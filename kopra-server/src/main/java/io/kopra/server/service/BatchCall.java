@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * {@code Kopra.ExecuteBatches}. The responses of one event loop iteration share a message, and no further batch is read
+ * {@code Kopra.ExecuteBatches}. Responses share a message as {@link ResponseCollector} decides, and no further batch is read
  * while the client is not reading. An empty batch is a liveness probe, which the event loop answers.
  */
 final class BatchCall extends DataCall<ResponseBatch> {
@@ -23,13 +23,11 @@ final class BatchCall extends DataCall<ResponseBatch> {
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final LongSupplier shardMapVersion;
+    private final ResponseCollector collector;
     private long unansweredCount;
     private boolean isBatchRequested;
     private boolean isHalfClosed;
     private boolean isProbePending;
-
-    /** Belongs to the event loop. */
-    private List<Response> iterationResponses = new ArrayList<>();
 
     BatchCall(
             ServerCall<InputStream, ResponseBatch> call,
@@ -38,6 +36,7 @@ final class BatchCall extends DataCall<ResponseBatch> {
             LongSupplier shardMapVersion) {
         super(call, loop, requests);
         this.shardMapVersion = shardMapVersion;
+        collector = new ResponseCollector(loop, requests::mayDelayResponses, System::nanoTime, responses -> connection.runOnIoThread(() -> sendResponses(responses)));
         call.setOnReadyThreshold(MAX_BATCH_BYTES);
         call.sendHeaders(new Metadata());
     }
@@ -83,7 +82,8 @@ final class BatchCall extends DataCall<ResponseBatch> {
 
     private void submitRequests(List<RequestDecoder> decoders) {
         unansweredCount += decoders.size();
-        RequestQueue.Submission submission = createSubmission(this::collectResponse);
+        long arrivalNanos = System.nanoTime();
+        RequestQueue.Submission submission = createSubmission(response -> collector.addResponse(response, arrivalNanos));
         List<Response> refusals = new ArrayList<>();
         for (RequestDecoder decoder : decoders) {
             Response refusal = submission.addEncodedRequest(decoder);
@@ -107,18 +107,6 @@ final class BatchCall extends DataCall<ResponseBatch> {
                         sendResponses(List.of());
                     }));
         }
-    }
-
-    /** Called on the event loop. */
-    private void collectResponse(Response response) {
-        if (iterationResponses.isEmpty()) {
-            loop.runAfterIteration(() -> {
-                List<Response> responses = iterationResponses;
-                iterationResponses = new ArrayList<>();
-                connection.runOnIoThread(() -> sendResponses(responses));
-            });
-        }
-        iterationResponses.add(response);
     }
 
     /** Sends at least one batch. */

@@ -21,7 +21,7 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
     private static final int SMALL_RESPONSE_BYTES = 256;
 
     /** A response up to this size counts only once it has reached the I/O thread, which saves a task. */
-    private static final int UNCOUNTED_HANDOVER_BYTES = 8 << 10;
+    static final int UNCOUNTED_HANDOVER_BYTES = 8 << 10;
 
     final ServerCall<InputStream, R> call;
     final EventLoop loop;

@@ -6,8 +6,10 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
+import io.kopra.core.runtime.RateThreshold;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.SystemClock;
 import io.kopra.server.observe.RequestMetrics;
 import io.kopra.server.security.Identity;
 import java.time.Duration;
@@ -35,6 +37,9 @@ public final class RequestQueue {
 
     private static final RequestError QUEUE_SLOW = KopraException.createNodeOverloadError(
             "The request waited over " + MAX_QUEUED_NANOS / 1_000_000 + " ms in the node's queue");
+    /** From this rate on, a node is busy. */
+    static final int MIN_BUSY_REQUESTS_PER_SECOND = 1_000;
+
     private static final RequestError STOPPING =
             KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");
 
@@ -44,10 +49,11 @@ public final class RequestQueue {
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean isDraining;
 
-    /** These two belong to the event loop. Watches are not counted: they have no end to wait for. */
+    /** These three belong to the event loop. Watches are not counted: they have no end to wait for. */
     private int runningCallCount;
 
     private @Nullable CountDownLatch drainedLatch;
+    private final RateThreshold requestRate = new RateThreshold(MIN_BUSY_REQUESTS_PER_SECOND);
 
     /** {@code callHandler} runs on the event loop, and responds exactly once, on the event loop. */
     public RequestQueue(EventLoop loop, BiConsumer<Call, Consumer<Response>> callHandler, RequestMetrics metrics) {
@@ -70,6 +76,11 @@ public final class RequestQueue {
     /** Returns a collector for the requests of one message. {@code onResponse} runs on the event loop. */
     Submission createSubmission(Identity identity, Consumer<Response> onResponse) {
         return new Submission(identity, onResponse);
+    }
+
+    /** Returns whether a response may wait for others to the same client. Called on the event loop. */
+    boolean mayDelayResponses() {
+        return requestRate.isReached(SystemClock.INSTANCE.getMonotonicNanos()) && !isDraining;
     }
 
     private void signalIfDrained() {
@@ -173,6 +184,7 @@ public final class RequestQueue {
             Request.OperationCase operation = call.getRequest().getOperationCase();
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
+            requestRate.countEvent();
             callHandler.accept(call, response -> {
                 metrics.recordResponse(operation, response, arrivalNanos);
                 onResponse.accept(response);

@@ -14,6 +14,10 @@ final class EncodedFrame extends ByteArrayInputStream implements Drainable {
 
     @Override
     public int drainTo(OutputStream target) throws IOException {
-        return (int) transferTo(target);
+        // The inherited transferTo copies the bytes first.
+        int byteCount = available();
+        target.write(buf, pos, byteCount);
+        pos = count;
+        return byteCount;
     }
 }

@@ -71,7 +71,12 @@ final class BatchStream {
     private volatile boolean hasReceivedBytes;
 
     BatchStream(
-            String nodeDescription, ManagedChannel channel, EventLoop eventLoop, FlushScheduler flushScheduler, FlushPacer pacer, Listener listener) {
+            String nodeDescription,
+            ManagedChannel channel,
+            EventLoop eventLoop,
+            FlushScheduler flushScheduler,
+            FlushPacer pacer,
+            Listener listener) {
         this.nodeDescription = nodeDescription;
         this.channel = channel;
         this.flushScheduler = flushScheduler;

@@ -54,7 +54,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
         FlushScheduler scheduler = new FlushScheduler(eventLoop);
         flushScheduler = scheduler;
         router = new Router(
-                config, address -> new NodeEndpoint(address, channelFactory, scheduler, this::computeFlushIntervalNanos, this));
+                config,
+                address -> new NodeEndpoint(address, channelFactory, scheduler, this::computeFlushIntervalNanos, this));
         // The remaining quarter of the limit stays available to other groups.
         int maxHeldCount = options.maxInFlightRequests() - options.maxInFlightRequests() / 4;
         throttle = new CommitThrottle(eventLoop, maxHeldCount, this::routeOperation, this::finishOperation);

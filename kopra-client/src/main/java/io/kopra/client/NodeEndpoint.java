@@ -46,7 +46,12 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
 
-    NodeEndpoint(String address, ChannelFactory channels, FlushScheduler flushScheduler, LongSupplier flushIntervalNanos, Listener listener) {
+    NodeEndpoint(
+            String address,
+            ChannelFactory channels,
+            FlushScheduler flushScheduler,
+            LongSupplier flushIntervalNanos,
+            Listener listener) {
         this.address = address;
         this.channels = channels;
         this.flushScheduler = flushScheduler;
@@ -158,7 +163,12 @@ final class NodeEndpoint implements BatchStream.Listener {
     private BatchStream openStream() {
         FlushPacer pacer = new FlushPacer(flushIntervalNanos, System.nanoTime());
         return new BatchStream(
-                channels.describeNode(address), channels.createChannel(address), channels.getEventLoop(), flushScheduler, pacer, this);
+                channels.describeNode(address),
+                channels.createChannel(address),
+                channels.getEventLoop(),
+                flushScheduler,
+                pacer,
+                this);
     }
 
     private void closeBulkStream(String cause) {

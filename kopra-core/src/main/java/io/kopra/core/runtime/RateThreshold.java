@@ -13,7 +13,8 @@ public final class RateThreshold {
     private boolean wasPreviousWindowFull;
 
     public RateThreshold(int minEventsPerSecond) {
-        minWindowCount = minEventsPerSecond * WINDOW_NANOS / Duration.ofSeconds(1).toNanos();
+        minWindowCount =
+                minEventsPerSecond * WINDOW_NANOS / Duration.ofSeconds(1).toNanos();
     }
 
     public void countEvent() {

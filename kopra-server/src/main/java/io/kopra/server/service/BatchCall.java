@@ -36,7 +36,11 @@ final class BatchCall extends DataCall<ResponseBatch> {
             LongSupplier shardMapVersion) {
         super(call, loop, requests);
         this.shardMapVersion = shardMapVersion;
-        collector = new ResponseCollector(loop, requests::mayDelayResponses, System::nanoTime, responses -> connection.runOnIoThread(() -> sendResponses(responses)));
+        collector = new ResponseCollector(
+                loop,
+                requests::mayDelayResponses,
+                System::nanoTime,
+                responses -> connection.runOnIoThread(() -> sendResponses(responses)));
         call.setOnReadyThreshold(MAX_BATCH_BYTES);
         call.sendHeaders(new Metadata());
     }
@@ -83,7 +87,8 @@ final class BatchCall extends DataCall<ResponseBatch> {
     private void submitRequests(List<RequestDecoder> decoders) {
         unansweredCount += decoders.size();
         long arrivalNanos = System.nanoTime();
-        RequestQueue.Submission submission = createSubmission(response -> collector.addResponse(response, arrivalNanos));
+        RequestQueue.Submission submission =
+                createSubmission(response -> collector.addResponse(response, arrivalNanos));
         List<Response> refusals = new ArrayList<>();
         for (RequestDecoder decoder : decoders) {
             Response refusal = submission.addEncodedRequest(decoder);

@@ -97,7 +97,10 @@ public final class BenchRunner {
         }
 
         double ratePerSecond = options.getRatePerSecond(kind) + workload.getExtraRatePerSecond();
-        phase.runTraffic(workload, startTime, options.getThreadCount(kind), ratePerSecond / options.generatorCount);
+        double ownRatePerSecond = ratePerSecond / options.generatorCount;
+        try (var _ = new CarrierLimit(ownRatePerSecond)) {
+            phase.runTraffic(workload, startTime, options.getThreadCount(kind), ownRatePerSecond);
+        }
         workload.verifyGroups();
 
         RunDescription run = new RunDescription(

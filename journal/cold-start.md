@@ -44,7 +44,7 @@ and the compiler's time decide, and a few points of the share in budget do not.
   still compiling after two minutes, with 20 to 40% in budget throughout. I did not pursue it.
 
 The training above ran five recording nodes at 10,000 a second. The command records one node at 2,000, beside four that use only
-C1, so that it fits three cores. One node of three with that cache, on two busy vCPUs at 2,000 a second, discarded 20 methods and
+C1, so that it fits two cores. One node of three with that cache, on two busy vCPUs at 2,000 a second, discarded 20 methods and
 compiled for 4.6 s through a cut and a heal, against 211 and 13 s for an earlier build without it. It listened 1.9 to 2.3 s after its launch, against 3.0 and 3.8 s.
 
 The training run must not have the trap limits: optimized code records no profile, so only a trap shows it the new branch.

@@ -41,6 +41,7 @@ public final class BackgroundRepair {
     private final RepairPacer pacer;
     private final Map<WorkKind, WorkIndexScan> scans = new EnumMap<>(WorkKind.class);
     private final ActiveGroups<Repair> repairs = new ActiveGroups<>();
+    private LateWrites lateWrites = LateWrites.NONE;
     private int loadingCount;
     private boolean isStepScheduled;
     private boolean isProbingStore;
@@ -87,6 +88,9 @@ public final class BackgroundRepair {
             }
         });
         pacer.recordTimeouts(inFlightCount - repairs.getGroupCount());
+        LateWrites totals = LateWrites.sumTotals(context);
+        pacer.getRate().recordLateFraction(totals.computeLateFractionSince(lateWrites));
+        lateWrites = totals;
         int indexedKinds = context.replicas().pollIndexedKinds();
         scans.forEach((kind, scan) -> {
             if (kind.isIn(indexedKinds)) {
@@ -104,7 +108,8 @@ public final class BackgroundRepair {
 
     private void runStep() {
         long startNanos = context.getNowNanos();
-        pacer.beginStep(startNanos, measureStoreWaitNanos());
+        pacer.addCredit(startNanos);
+        pacer.getRate().recordStoreWait(measureStoreWaitNanos());
         boolean isBusy = countInFlight() >= RepairPacer.MIN_WINDOW;
         boolean hasMore = false;
         for (Map.Entry<WorkKind, WorkIndexScan> scan : scans.entrySet()) {
@@ -116,7 +121,7 @@ public final class BackgroundRepair {
             pacer.chargeVisit();
             backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
         }
-        pacer.recordStep(context.getNowNanos() - startNanos);
+        pacer.getRate().recordStep(startNanos, context.getNowNanos(), !pacer.hasBackgroundCredit());
         isBusy |= !pacer.hasBackgroundCredit();
         isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
         if (isStepScheduled) {
@@ -127,7 +132,7 @@ public final class BackgroundRepair {
         }
     }
 
-    /** Returns how long a probe has waited to reach the store. No reply waits for the store, so no delay shows that. */
+    /** Returns how long the current probe has waited to reach the store. */
     private long measureStoreWaitNanos() {
         if (!isProbingStore && repairs.getGroupCount() > 0) {
             isProbingStore = true;
@@ -226,7 +231,7 @@ public final class BackgroundRepair {
         // Only the first reply is timed, because a long log takes several round trips.
         if (!repair.isTimed && replica.getCommitPosition() > repair.commitPosition) {
             repair.isTimed = true;
-            pacer.recordDelay(computeQueueingNanos(replica, repair));
+            pacer.getRate().recordDelay(computeQueueingNanos(replica, repair));
         }
         if (replica.getMark() == null && (!replica.hasTail() || replica.getCommitPosition() >= repair.lastPosition)) {
             repairs.removeState(replica);

@@ -6,6 +6,7 @@ import io.kopra.core.proto.Heartbeat;
 import io.kopra.core.proto.HeartbeatReply;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Route;
+import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.SiteSets;
@@ -97,6 +98,8 @@ public final class FailureDetector {
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
+                .setTimedWriteCount(runtime.events().getCount(EventCounts.Event.TIMED_WRITES))
+                .setLateWriteCount(runtime.events().getCount(EventCounts.Event.LATE_WRITES))
                 .addAllRoundTripMicros(Collections.nCopies(topology.getSiteCount(), 0));
         for (Peer peer : topology.getPeers()) {
             if (peer.isLinked) {

@@ -71,6 +71,10 @@ public final class Peer {
         return isLinked;
     }
 
+    public Heartbeat getLastHeartbeat() {
+        return lastHeartbeat;
+    }
+
     public long getLastUnsuspectedNanos() {
         return lastUnsuspectedNanos;
     }

@@ -73,7 +73,7 @@ public final class Replicator {
         this.retention = retention;
         this.learner = learner;
         this.grantor = grantor;
-        window = new WriteWindow(context.getIntervals());
+        window = new WriteWindow(context.getIntervals(), context.runtime().events());
         skipping = new WitnessSkipping(context);
     }
 
@@ -99,8 +99,13 @@ public final class Replicator {
         boolean isIdle = !replica.hasTail() && findReplication(replica) == null;
         Replication replication = resumeReplication(replica);
         long firstPosition = replica.getLastPosition() + 1;
+        int laggingSites = isIdle ? findLaggingSites(replica) : 0;
+        // A site fetches a long log at its own pace, so this entry must expect to commit without it.
+        boolean lacksLongLog = laggingSites != 0
+                && replica.getCommitPosition() - replica.getStablePosition() > Learner.MAX_UNPACED_ENTRIES;
         if (isIdle || replication.skippedSites != 0) {
-            int skippedSites = skipping.chooseSkippedSites(replica, context.getVoters(replica), entries);
+            int skippedSites =
+                    lacksLongLog ? 0 : skipping.chooseSkippedSites(replica, context.getVoters(replica), entries);
             if (skippedSites == 0) {
                 includeWitnesses(replica, replication);
             }
@@ -109,7 +114,7 @@ public final class Replicator {
         if (!replica.hasTail()) {
             replication.progressNanos = context.getNowNanos();
             replication.timedNanos = replication.progressNanos;
-            replication.timedPosition = firstPosition;
+            replication.timedPosition = lacksLongLog ? 0 : firstPosition;
         }
         int readerSites = computeReaderSites(replica) | computeReaderSites(replica.getState(), entries);
         acceptor.acceptEntries(
@@ -119,18 +124,17 @@ public final class Replicator {
                 entries,
                 new Audience(readerSites, replication.skippedSites));
         replication.tailBytes += countBytes(entries);
-        int laggingSites = isIdle ? findLaggingSites(replica) : 0;
-        sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites & ~laggingSites, firstPosition);
-        for (int sites = laggingSites; sites != 0; sites &= sites - 1) {
+        int pushedSites = lacksLongLog ? 0 : laggingSites;
+        sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites & ~pushedSites, firstPosition);
+        for (int sites = pushedSites; sites != 0; sites &= sites - 1) {
             sendRetainedLog(replica, replication, Integer.numberOfTrailingZeros(sites));
         }
         scheduleHedge(replica, replication);
     }
 
-    /** Returns the full sites that are catching up, if the group retains a few entries that they probably lack. */
+    /** Returns the full sites that are catching up, if the group retains entries that they probably lack. */
     private int findLaggingSites(Replica replica) {
-        long retainedCount = replica.getCommitPosition() - replica.getStablePosition();
-        if (retainedCount == 0 || retainedCount > Learner.MAX_UNPACED_ENTRIES) {
+        if (replica.getStablePosition() == replica.getCommitPosition()) {
             return 0;
         }
         VoterSet voters = context.getVoters(replica);

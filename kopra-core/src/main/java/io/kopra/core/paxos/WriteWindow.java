@@ -1,5 +1,6 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 
 /**
@@ -11,17 +12,26 @@ public final class WriteWindow {
     private static final int MIN_GROUPS = 128;
     private static final int MAX_GROUPS = 32_768;
 
+    private final EventCounts events;
     private final long maxQueueingNanos;
+
+    /** 15 ms by default, which leaves 10 ms of a write's latency budget for the client's hops and the evaluation. */
+    private final long lateNanos;
+
     private int maxGroups = MAX_GROUPS;
     private int promptCount;
     private int delayedCount;
 
-    WriteWindow(Intervals intervals) {
+    WriteWindow(Intervals intervals, EventCounts events) {
+        this.events = events;
+        lateNanos = intervals.getLingerNanos() * 3 / 4;
         maxQueueingNanos = intervals.getTickNanos() / 2;
     }
 
     /** Counts an entry that reached a majority {@code queueingNanos} later than the network alone would allow. */
     void recordDelay(long queueingNanos) {
+        events.countEvent(EventCounts.Event.TIMED_WRITES);
+        events.countEvents(EventCounts.Event.LATE_WRITES, queueingNanos > lateNanos ? 1 : 0);
         if (queueingNanos > maxQueueingNanos) {
             delayedCount++;
         } else {

@@ -18,6 +18,8 @@ public final class EventCounts {
         ADOPTED_ENTRIES,
         LEASE_WAITS,
         HEDGES,
+        TIMED_WRITES,
+        LATE_WRITES,
         TURNS,
         LOCAL_READS,
         FOLLOWER_LOCAL_READS,
@@ -51,6 +53,11 @@ public final class EventCounts {
     @SuppressWarnings("EnumOrdinal") // An EnumMap would box a Long on the hot path.
     public void countEvents(Event event, long count) {
         counts[event.ordinal()] += count;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // As above.
+    public long getCount(Event event) {
+        return counts[event.ordinal()];
     }
 
     public Map<String, Long> getCountsByName() {

@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.core.NodeSettings;
 import io.kopra.core.runtime.Intervals;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class RepairPacerTest {
     private static final Intervals INTERVALS = Intervals.fromTiming(NodeSettings.Timing.DEFAULT);
     private static final int STEPS_PER_SECOND = 400;
+    private static final int STEPS_PER_TICK = 80;
 
     private final RepairPacer pacer = new RepairPacer(INTERVALS);
     private long nowNanos;
     private long storeWaitNanos;
     private int entriesPerGroup = 1;
+
+    /** By the groups of a step. */
+    private IntToDoubleFunction lateFraction = _ -> 0;
 
     @Test
     void rateReachesItsMaximumWithinThreeSecondsIfRepairsArePrompt() {
@@ -38,6 +43,20 @@ class RepairPacerTest {
     }
 
     @Test
+    void rateSettlesWhereLiveWritesBecomeLate() {
+        lateFraction = stepRepairCount -> stepRepairCount * 0.0003;
+        runSeconds(10, _ -> 2);
+        assertThat(runSeconds(1, _ -> 2)).isBetween(35_000, 45_000);
+    }
+
+    @Test
+    void lateWritesThatRepairsDoNotCauseDoNotKeepTheRateAtItsMinimum() {
+        lateFraction = stepRepairCount -> 0.1 + stepRepairCount * 0.0003;
+        runSeconds(30, _ -> 2);
+        assertThat(runSeconds(30, _ -> 2) / 30).isBetween(6_000, 70_000);
+    }
+
+    @Test
     void storeThatFallsBehindLowersTheRate() {
         runSeconds(3, _ -> 2);
         storeWaitNanos = TimeUnit.MILLISECONDS.toNanos(300);
@@ -57,15 +76,20 @@ class RepairPacerTest {
         int totalCount = 0;
         for (int step = 0; step < secondCount * STEPS_PER_SECOND; step++) {
             nowNanos += INTERVALS.getStepNanos();
-            pacer.beginStep(nowNanos, storeWaitNanos);
+            pacer.addCredit(nowNanos);
+            pacer.getRate().recordStoreWait(storeWaitNanos);
             int groupCount = 0;
             for (; pacer.hasBackgroundCredit(); groupCount++) {
                 pacer.chargeVisit();
             }
             for (int group = 0; group < groupCount; group++) {
-                pacer.recordDelay(TimeUnit.MILLISECONDS.toNanos(delayMillis.applyAsInt(groupCount)));
+                pacer.getRate().recordDelay(TimeUnit.MILLISECONDS.toNanos(delayMillis.applyAsInt(groupCount)));
                 pacer.recordRepair(entriesPerGroup);
             }
+            if (step % STEPS_PER_TICK == 0) {
+                pacer.getRate().recordLateFraction(lateFraction.applyAsDouble(groupCount));
+            }
+            pacer.getRate().recordStep(nowNanos, nowNanos, true);
             totalCount += groupCount;
         }
         return totalCount;

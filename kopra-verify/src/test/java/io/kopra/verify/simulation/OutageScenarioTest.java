@@ -260,7 +260,9 @@ class OutageScenarioTest {
     @Test
     void writesToBusyGroupsDoNotMakeTheReturningSiteFetchEveryLongLogAtOnce() {
         List<String> groupIds = createGroupsThatLagAtC();
+        long hedgeCount = script.getCounter(A, "hedges");
         script.commitWrites(A, groupIds, 1);
+        assertThat(script.getCounter(A, "hedges")).isEqualTo(hedgeCount);
         assertThat(script.getCounter(C, "fetches")).isBetween(1L, groupIds.size() / 2L);
         assertThat(script.getCounter(C, "learned_entries")).isLessThan(groupIds.size() * LONG_LOG_ENTRIES / 2);
     }

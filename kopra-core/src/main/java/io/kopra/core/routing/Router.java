@@ -89,8 +89,7 @@ public final class Router {
         }
         int site =
                 leaderChoice.chooseLeaderSite(replica, voters, call.getOrigin().declinedSites());
-        boolean takesBack = call.getCall().hasPlacementRefresh() && leaderChoice.canTakeBack(replica, voters);
-        if (site == context.getSite() || takesBack) {
+        if (site == context.getSite() || leaderChoice.canTakeBack(replica, voters)) {
             writes.submitWrite(replica, call);
             if (call.getRequest().hasCommit() && !call.isDone() && !context.isLeading(replica)) {
                 context.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);

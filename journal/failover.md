@@ -1,0 +1,62 @@
+# A failover under load
+
+## Problem
+
+At half of the peak load, a cut stalled the site's groups for 3.2 to 4.5 s and the others for 1.2 to 3 s, and could fail thousands of
+calls as `OVERLOADED` beside idle cores. At light load the stall was 2.2 s, so the protocol's timeouts were not the cause.
+
+## Method
+
+A temporary patch printed, for each node and 100 ms: the event loop's time and longest wait by queue, pauses, CPU by thread, and every
+counter. The generator printed each transaction that missed its budget. "Large" runs had ten nodes on 32 vCPUs and `mail` at 65,000 a
+second. "Small" runs had five nodes on 10 busy vCPUs, with the C1 compiler only, which never deoptimizes and so shows the protocol alone.
+Site c was cut off; b is its successor.
+
+## What the trace showed
+
+- **All of it happens at the successor.** The other groups that stalled were b's own. For 1.4 s nothing reaches c. Then one tick routed
+  3,193 reads again and 1,073 elections began, in a small run whose node normally sees 600 requests in that time. Client requests then
+  waited 394 ms for the event loop.
+- **The refusals were mostly the queue's 250 ms rule**, 10,034 of them against 4,181 by the write window at one node of a large run. Neither
+  misjudged: the loop was that far behind for as long as they refused. Calls fail only if that lasts 5 s, which it did while the loop ran
+  deoptimized code. So I changed none of the three overload rules.
+- **Deoptimization sets the length.** The bad seconds were exactly those in which b's compiler took 1 to 3 cores.
+- **Wrong guess: the other groups wait for the cut site's leases.** That needs 32 reads of a group in 10 s from that site. It served no
+  local read as a follower before the cut, and a busy mailbox of the large run gets about 0.1. So the benchmark's "other groups" are those
+  of the target, and I left the measure alone.
+
+## Changes
+
+| Change | Why |
+|---|---|
+| A current read leaves a leader that has been unresponsive for 0.7 s (d3dc66b) | Any full replica can ask a majority; only an election needs the suspicion. Reads are four fifths of the waiting calls. Half as many now wait, and they are gone before the writes come |
+| Abandoned calls are released oldest first, over 0.7 s (d3dc66b) | The writes cannot commit before the leases end in any case. The pace follows the queue's length, so it needs no figure for the machine |
+| After `OUTCOME_UNKNOWN`, the client resends to the same node, twice (a0e8066) | It went to the next node, which costs a handshake and may be in the dead site: 1.5 s more. That is my reading of the 3.6 s stall of a small run |
+| No group message to a peer that has sent nothing for 1.4 s (ad9a3b3) | They were encoded for nothing, and hurt at the heal ([catch-up.md](catch-up.md)) |
+| Witnesses get entries once a full site is unresponsive (a1aa88d) | A hedge marks a site as late for 1 s, so a second wave of hedges came before the suspicion. Not timed |
+
+The first four went in together, and were not timed one by one. Each has a test that fails without it.
+
+| Run | Code | Compiler | Stall: its groups, others | In budget in each second from the cut | Refusals at b |
+|---|---|---|---|---|---|
+| Small, 14,000 a second | 879dd19 | C1 | 3.57, 0.68 s | | 824 |
+| Small, 10,000 a second, two runs | After | C1 | 2.22, 0.45 s; 2.20, 0.41 s | | 0 |
+| Large | 879dd19 | Default of that time | 3.37, 1.75 s | 98, 76, 42, 68, 97, 98% | |
+| Large, on a very busy host | After | The same | 3.96, 2.46 s | 90, 39, 32, 41, 58, 87% | 14,215 |
+| Large | After | Every branch | 2.58, 0.48 s | 95, 85, 88, 99.0, 99.5, 99.6% | 0 |
+| Large, three more runs | After | Every branch | 2.65, 0.44 s; 2.66, 0.45 s; 2.25, 0.44 s | In the fourth second 93.9, 98.4, 99.3%; in the fifth 99.4 to 99.5% | |
+
+The small runs differ in rate, and no large run had the old code with every branch compiled. So these figures do not divide the gain
+between the protocol and the compiler. They do show that the protocol changes are not enough alone. A node now compiles every branch
+unless it has a trained cache ([cold-start.md](cold-start.md)).
+
+## What is left
+
+- **The other groups' slowest request takes 0.45 s**, against about 0.25 s without a failure. Entries that were on their way to the cut
+  site wait for the hedge, 50 ms beyond the round trip, and then for a farther voter. That is the price of leaving the witnesses out
+  ([speed.md](speed.md)). It affects the writes of about 0.1 s.
+- **The successor does double work** for the whole outage, since the latency budget names it. Its loop went from 0.40 to 0.54 of a core,
+  and 0.75 at the peak of the failover. Most of the extra is elections and reads that ask a majority. So a cluster at its full peak cannot
+  lose a site and stay in budget; half of the peak can.
+- Not built: asking only the nearest majority for a read, and leaving the farther witness out during an outage. The first saves one reply in
+  three. The second would make a second failure cost a fetch for every group.

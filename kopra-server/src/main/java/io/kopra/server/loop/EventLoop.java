@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
  */
 public final class EventLoop {
     /** After this time, an iteration takes only one event from each remaining queue, so that control events get a turn. */
-    private static final long MAX_EVENT_NANOS = Duration.ofMillis(5).toNanos();
+    static final long MAX_EVENT_NANOS = Duration.ofMillis(5).toNanos();
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -43,6 +43,10 @@ public final class EventLoop {
     private final Thread thread;
 
     private LongSupplier finishIteration = () -> Long.MAX_VALUE;
+
+    /** The previous iteration emptied its queues. */
+    private boolean isKeepingUp;
+
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
@@ -76,9 +80,8 @@ public final class EventLoop {
     }
 
     /** Queues {@code event}, from any thread. The caller enforces the bound that {@code priority} names. */
-    @SuppressWarnings("EnumOrdinal") // The list is built from Priority.values().
     public void submitEvent(Priority priority, Runnable event) {
-        queues.get(priority.ordinal()).add(event);
+        getQueue(priority).add(event);
         wakeThreadIf(Wakers.ALL);
     }
 
@@ -126,8 +129,7 @@ public final class EventLoop {
         while (true) {
             long startNanos = getNanos();
             workers.startRound();
-            int eventCount = runEvents(startNanos + MAX_EVENT_NANOS);
-            awaitJobs(startNanos + intervalNanos / 2);
+            int eventCount = runEvents(startNanos);
             if (isStopped) {
                 return;
             }
@@ -150,15 +152,31 @@ public final class EventLoop {
         }
     }
 
-    private int runEvents(long deadlineNanos) {
-        int eventCount = runQueue(queues.getFirst(), deadlineNanos);
+    /** Runs events and the callbacks of jobs, so that as many as possible take part in this iteration's flush. */
+    private int runEvents(long startNanos) {
+        long deadlineNanos = startNanos + MAX_EVENT_NANOS;
+        long jobDeadlineNanos = startNanos + intervalNanos / 2;
+        int eventCount = runQueue(getQueue(Priority.CONTROL), deadlineNanos);
         runJobCallbacks();
+        if (isKeepingUp) {
+            // Every queue will be served, so the workers can run the jobs of these requests beside the other events.
+            eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos);
+            workers.dispatchJobs(getNanos());
+        }
         for (Queue<Runnable> queue : queues.subList(1, queues.size())) {
             eventCount += runQueue(queue, deadlineNanos);
         }
+        isKeepingUp = getNanos() < deadlineNanos;
         workers.dispatchJobs(getNanos());
         runJobCallbacks();
-        return eventCount;
+        awaitJobs(jobDeadlineNanos);
+        // Under load, the sync that the previous flush started ends at about this time.
+        return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The list is built from Priority.values().
+    private Queue<Runnable> getQueue(Priority priority) {
+        return queues.get(priority.ordinal());
     }
 
     private int runQueue(Queue<Runnable> queue, long deadlineNanos) {

@@ -1,6 +1,6 @@
 package io.kopra.server.loop;
 
-/** The inbound queues of the event loop, in the order in which an iteration serves them. */
+/** The inbound queues of the event loop, in the order in which it serves them when it is behind. */
 public enum Priority {
     /** Heartbeats, leases and operator calls. Bounded by flow control on their streams. */
     CONTROL,

@@ -36,6 +36,33 @@ class EventLoopTest {
     }
 
     @Test
+    void runsStorageCallbackThatArrivesDuringAnIterationBeforeItsFlush() throws Exception {
+        loop.submitEvent(Priority.LIVE, () -> {
+            loop.runAfterIteration(() -> results.add("flush"));
+            loop.submitEvent(Priority.STORAGE, () -> results.add("storage"));
+        });
+        startLoop();
+
+        assertThat(takeNext(results)).isEqualTo("storage");
+        assertThat(takeNext(results)).isEqualTo("flush");
+    }
+
+    @Test
+    void servesLiveBeforeClientsAfterAnIterationThatRanOutOfTime() throws Exception {
+        loop.submitEvent(Priority.LIVE, () -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(EventLoop.MAX_EVENT_NANOS));
+            loop.runAfterIteration(() -> {
+                loop.submitEvent(Priority.CLIENT, () -> results.add("client"));
+                loop.submitEvent(Priority.LIVE, () -> results.add("live"));
+            });
+        });
+        startLoop();
+
+        assertThat(takeNext(results)).isEqualTo("live");
+        assertThat(takeNext(results)).isEqualTo("client");
+    }
+
+    @Test
     void servesControlAndBulkWhileLiveNeverEmpties() throws Exception {
         loop.submitEvent(Priority.LIVE, this::resubmitLiveEvent);
         startLoop();

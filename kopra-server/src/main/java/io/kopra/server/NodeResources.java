@@ -47,8 +47,12 @@ final class NodeResources implements Closeable {
                 closer.register(new HttpEndpoint(metricsAddress, monitor, metrics::scrapeMetrics)::close);
                 requestMetrics = metrics.createRequestMetrics();
             }
-            ioThreads = new IoThreads(config.network().ioThreadCount());
-            closer.register(ioThreads::close);
+            if (SharedProcess.ioThreads == null) {
+                ioThreads = new IoThreads(config.network().ioThreadCount());
+                closer.register(ioThreads::close);
+            } else {
+                ioThreads = SharedProcess.ioThreads;
+            }
         } catch (IOException | RuntimeException e) {
             closer.close();
             throw e;

@@ -227,7 +227,7 @@ final class NodeInstance {
         return resources
                 .getRequestMetrics()
                 .fillStatus(readStatus())
-                .setCpuTimeNanos(resources.getUsage().getCpuNanos() / SharedProcess.nodeCount)
+                .setCpuTimeNanos(resources.getUsage().getCpuNanos())
                 .putCounters("heap_used_bytes", resources.getUsage().getHeapUsedBytes())
                 .putCounters("heap_after_gc_bytes", resources.getUsage().getHeapAfterCollectionBytes())
                 .build();
@@ -238,7 +238,7 @@ final class NodeInstance {
                 config.nodeName(),
                 config.network().address(),
                 config.protocol().timing(),
-                NodeSettings.Capacity.computeForHeap(Runtime.getRuntime().maxMemory() / SharedProcess.nodeCount),
+                NodeSettings.Capacity.computeForHeap(Runtime.getRuntime().maxMemory()),
                 config.protocol().readPolicy());
     }
 }

@@ -1,7 +1,5 @@
 package io.kopra.server;
 
-import java.util.List;
-import io.kopra.server.transport.IoThreads;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.observe.LogFormatter;
 import io.netty.util.ResourceLeakDetector;
@@ -32,17 +30,6 @@ public final class NodeProcess {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
         LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());
         server.awaitTermination();
-    }
-
-    /** Runs several nodes, each with its own event loop, WAL, store and connections, until the process is killed. */
-    public static void runShared(List<NodeConfig> configs) throws IOException, InterruptedException {
-        SharedProcess.nodeCount = configs.size();
-        SharedProcess.ioThreads = new IoThreads(Integer.getInteger("kopra.sharedIoThreads", configs.size()));
-        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-        for (NodeConfig config : configs.subList(1, configs.size())) {
-            var _ = NodeServer.start(config);
-        }
-        run(configs.getFirst());
     }
 
     /** Stops at once, with no shutdown hook: after a failed sync or a violated invariant, nothing more may be written. */

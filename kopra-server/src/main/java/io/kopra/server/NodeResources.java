@@ -47,12 +47,8 @@ final class NodeResources implements Closeable {
                 closer.register(new HttpEndpoint(metricsAddress, monitor, metrics::scrapeMetrics)::close);
                 requestMetrics = metrics.createRequestMetrics();
             }
-            if (SharedProcess.ioThreads == null) {
-                ioThreads = new IoThreads(config.network().ioThreadCount());
-                closer.register(ioThreads::close);
-            } else {
-                ioThreads = SharedProcess.ioThreads;
-            }
+            ioThreads = new IoThreads(config.network().ioThreadCount());
+            closer.register(ioThreads::close);
         } catch (IOException | RuntimeException e) {
             closer.close();
             throw e;

@@ -279,28 +279,7 @@ public final class LocalCluster {
         proxy.applyState(state);
     }
 
-    /** Starts one process for all nodes of {@code site}. */
-    private void startSite(ClusterState state, String site) throws IOException {
-        List<LocalNode> nodes = state.topology().resolveTargets(List.of(site));
-        List<String> arguments = new ArrayList<>(List.of("start"));
-        for (LocalNode node : nodes) {
-            arguments.add((arguments.size() == 1 ? "--config=" : "--other-config=") + getNodeConfigFile(node.name()));
-        }
-        NodeJvm share = state.computeNodeJvm();
-        List<String> options = new NodeJvm(share.memoryBytes() * nodes.size(), share.processorCount() * nodes.size())
-                .createOptions(List.of("-Djava.io.tmpdir=" + directory.createTemporaryDirectory(site)));
-        ManagedProcess process = directory.getProcess(nodes.getFirst().name());
-        process.startProcess(ManagedProcess.createJavaCommand(options, Main.class, arguments.toArray(String[]::new)));
-        for (LocalNode node : nodes.subList(1, nodes.size())) {
-            Files.write(directory.getProcess(node.name()).identityFile(), Files.readAllBytes(process.identityFile()));
-        }
-    }
-
     private void startNode(ClusterState state, LocalNode node) throws IOException {
-        if (System.getenv("KOPRA_PROCESS_PER_SITE") != null) {
-            startSite(state, node.site());
-            return;
-        }
         List<String> extraOptions = new ArrayList<>(state.resources().javaOptions());
         extraOptions.add("-Djava.io.tmpdir=" + directory.createTemporaryDirectory(node.name()));
         directory

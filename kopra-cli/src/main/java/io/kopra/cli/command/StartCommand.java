@@ -1,7 +1,5 @@
 package io.kopra.cli.command;
 
-import java.util.List;
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.cli.framework.CommandResult;
@@ -22,9 +20,6 @@ public final class StartCommand implements KopraCommand {
     @Option(names = "--insecure", description = "Confirm a configuration that has `insecure: true`.")
     boolean allowsInsecure;
 
-    @Option(names = "--other-config", hidden = true)
-    List<Path> otherConfigFiles = new ArrayList<>();
-
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
         NodeConfig config = NodeConfig.loadFile(configFile);
@@ -32,13 +27,7 @@ public final class StartCommand implements KopraCommand {
                 allowsInsecure == (config.network().tls() == null),
                 "--insecure and `insecure: true` in %s require each other; without TLS, anyone who reaches the port has full access",
                 configFile);
-        if (otherConfigFiles.isEmpty()) {
-            NodeProcess.run(config);
-        } else {
-            List<NodeConfig> configs = new ArrayList<>(List.of(config));
-            otherConfigFiles.forEach(file -> configs.add(NodeConfig.loadFile(file)));
-            NodeProcess.runShared(configs);
-        }
+        NodeProcess.run(config);
         return CommandResult.createSuccess(Map.of("node_name", config.nodeName()), "");
     }
 }

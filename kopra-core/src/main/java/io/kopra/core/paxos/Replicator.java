@@ -329,12 +329,6 @@ public final class Replicator {
         long[] appliedPositions = retention.getAppliedPositions(replica, voters);
         long position = replica.getCommitPosition();
         for (int site = 0; site < appliedPositions.length; site++) {
-            // UNSAFE experiment: recovery cannot use the tail of a replica that missed the commit notice.
-            if (Placements.isRowSite(replica.getState().getPlacement(), site)) {
-                appliedPositions[site] = Math.max(
-                        appliedPositions[site],
-                        Math.min(replica.getCommitPosition(), replication.votes.getAcceptedPosition(site)));
-            }
             if (SiteSets.contains(liveSites, site)) {
                 position = Math.min(position, replication.votes.getAcceptedPosition(site));
                 if (Placements.isRowSite(replica.getState().getPlacement(), site)) {
@@ -370,13 +364,16 @@ public final class Replicator {
         }
         context.runtime().events().countEvents(EventCounts.Event.COMMITS, position - replica.getCommitPosition());
         retention.logProgress(replica, position, 0);
+        retention.reportApplied(replica, context.getSite());
         replication.votes.discardDeadlinesThrough(position);
         replication.progressNanos = context.getNowNanos();
         // Reads at a reader wait for this notice. Witnesses take it from the Settled message instead.
         GroupMessage notice = context.createMessage(replica)
                 .setCommitted(Ballots.createMark(replication.ballot, position))
                 .build();
+        int rowSites = Placements.getRowSites(replica.getState().getPlacement());
         context.messenger().sendToSites(context.getVoters(replica), otherReaders, Lane.LIVE, notice);
+        context.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
     }
 
     private void scheduleWake(Replica replica, Replication replication, long deadlineNanos) {

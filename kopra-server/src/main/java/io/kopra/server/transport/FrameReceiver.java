@@ -1,5 +1,7 @@
 package io.kopra.server.transport;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import io.grpc.Attributes;
@@ -117,7 +119,11 @@ public final class FrameReceiver {
             if (priority == Priority.LIVE) {
                 byte[] bytes = new byte[byteCount];
                 ByteStreams.readFully(message, bytes);
-                return () -> decodeFrame(() -> Frame.parseFrom(bytes));
+                return () -> decodeFrame(() -> {
+                    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+                    input.enableAliasing(true);
+                    return Frame.parseFrom(input);
+                });
             }
             Frame frame =
                     decodeFrame(() -> PeerTransportGrpc.getStreamFramesMethod().parseRequest(message));

@@ -1,42 +1,28 @@
 package io.kopra.core.paxos;
 
 import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.RoleState;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A role's state for each group that it is working on. The replica stays cached for as long as it has such state. */
 public final class ActiveGroups<S> {
-    private final List<RoleState> states = new ArrayList<>();
+    private final Map<Replica, S> states = new LinkedHashMap<>();
 
-    @SuppressWarnings("unchecked")
     public @Nullable S findState(Replica replica) {
-        RoleState state = RoleState.findState(this, replica);
-        return state == null ? null : (S) state.state;
+        return replica.isPinned() ? states.get(replica) : null;
     }
 
     public void putState(Replica replica, S state) {
-        RoleState roleState = RoleState.findState(this, replica);
-        if (roleState == null) {
-            roleState = new RoleState(this, replica, state);
-            roleState.index = states.size();
-            states.add(roleState);
+        if (states.put(replica, state) == null) {
             replica.addPin();
         }
-        roleState.state = state;
     }
 
     public void removeState(Replica replica) {
-        RoleState state = RoleState.findState(this, replica);
-        if (state != null) {
-            state.unlinkState();
-            RoleState last = states.removeLast();
-            if (last != state) {
-                last.index = state.index;
-                states.set(last.index, last);
-            }
+        if (states.remove(replica) != null) {
             replica.removePin();
         }
     }
@@ -45,12 +31,12 @@ public final class ActiveGroups<S> {
         return states.size();
     }
 
-    /** Visits the groups. {@code visitor} may add and remove groups. */
+    /** Visits the groups in the order of their addition. {@code visitor} may add and remove groups. */
     public void visitStates(BiConsumer<Replica, S> visitor) {
-        for (RoleState roleState : new ArrayList<>(states)) {
-            S state = findState(roleState.replica);
+        for (Replica replica : new ArrayList<>(states.keySet())) {
+            S state = states.get(replica);
             if (state != null) {
-                visitor.accept(roleState.replica, state);
+                visitor.accept(replica, state);
             }
         }
     }

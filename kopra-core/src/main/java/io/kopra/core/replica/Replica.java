@@ -83,13 +83,6 @@ public final class Replica {
 
     long nextVisitNanos;
     long evictionTicket;
-    final int groupHash;
-
-    @Nullable
-    Replica nextInBucket;
-
-    @Nullable
-    RoleState firstRoleState;
 
     /** The group had not been written for some time when it was loaded, so its next write is unlikely to come soon. */
     boolean isCold;
@@ -105,7 +98,6 @@ public final class Replica {
 
     Replica(String groupId, int shard, int site) {
         this.groupId = groupId;
-        groupHash = groupId.hashCode();
         this.shard = shard;
         this.site = site;
     }

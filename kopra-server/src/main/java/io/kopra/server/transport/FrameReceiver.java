@@ -1,7 +1,5 @@
 package io.kopra.server.transport;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import io.grpc.Attributes;
@@ -119,11 +117,7 @@ public final class FrameReceiver {
             if (priority == Priority.LIVE) {
                 byte[] bytes = new byte[byteCount];
                 ByteStreams.readFully(message, bytes);
-                return () -> decodeFrame(() -> {
-                    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-                    input.enableAliasing(true);
-                    return Frame.parseFrom(input);
-                });
+                return () -> decodeFrame(() -> Frame.parseFrom(bytes));
             }
             Frame frame =
                     decodeFrame(() -> PeerTransportGrpc.getStreamFramesMethod().parseRequest(message));

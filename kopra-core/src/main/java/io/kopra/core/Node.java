@@ -11,6 +11,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
@@ -26,6 +27,7 @@ import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Recovery;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.Authorities;
 import io.kopra.core.transaction.Evaluator;
 import java.util.Map;
 import java.util.Objects;
@@ -147,16 +149,17 @@ public final class Node {
         }
     }
 
-    /** Executes or refuses {@code checked}. Responds exactly once, with its request id, at most a tick after its timeout. */
-    public void submitCall(CheckedCall checked, Consumer<Response> onResponse) {
-        Call call = checked.getCall();
+    /** Validates and executes {@code call}. Responds exactly once, with its request id, at most a tick after its timeout. */
+    public void submitCall(Call call, Consumer<Response> onResponse) {
+        Request request = call.getRequest();
         RunningNode target;
         try {
-            checked.requireValid();
+            RequestValidator.validateRequest(request);
+            Authorities.checkAccess(Authorities.getAuthority(call), request.getGroupId());
             target = getRunningNode();
         } catch (KopraException e) {
             onResponse.accept(Response.newBuilder()
-                    .setRequestId(call.getRequest().getRequestId())
+                    .setRequestId(request.getRequestId())
                     .setError(e.getError())
                     .build());
             return;

@@ -69,10 +69,7 @@ public final class StubServer implements AutoCloseable {
     public StubServer(String address, SslContext sslContext, PeerDialer dialer) throws IOException {
         this.address = address;
         loop = new EventLoop(Duration.ofMillis(1), failures::add);
-        requests = new RequestQueue(
-                loop,
-                (checked, onResponse) -> handleCall(checked.getCall(), onResponse),
-                new RequestMetrics(new SimpleMeterRegistry()));
+        requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
         ShardMap shardMap = ShardMap.newBuilder().setVersion(SHARD_MAP_VERSION).build();
         kopraService = new KopraService(loop, requests, () -> shardMap);
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {

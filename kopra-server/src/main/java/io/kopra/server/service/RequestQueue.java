@@ -5,7 +5,6 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.core.CheckedCall;
 import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.RateThreshold;
 import io.kopra.server.loop.EventLoop;
@@ -45,7 +44,7 @@ public final class RequestQueue {
             KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");
 
     private final EventLoop loop;
-    private final BiConsumer<CheckedCall, Consumer<Response>> callHandler;
+    private final BiConsumer<Call, Consumer<Response>> callHandler;
     private final RequestMetrics metrics;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean isDraining;
@@ -57,8 +56,7 @@ public final class RequestQueue {
     private final RateThreshold requestRate = new RateThreshold(MIN_BUSY_REQUESTS_PER_SECOND);
 
     /** {@code callHandler} runs on the event loop, and responds exactly once, on the event loop. */
-    public RequestQueue(
-            EventLoop loop, BiConsumer<CheckedCall, Consumer<Response>> callHandler, RequestMetrics metrics) {
+    public RequestQueue(EventLoop loop, BiConsumer<Call, Consumer<Response>> callHandler, RequestMetrics metrics) {
         this.loop = loop;
         this.callHandler = callHandler;
         this.metrics = metrics;
@@ -98,7 +96,7 @@ public final class RequestQueue {
         private final Identity identity;
         private final Consumer<Response> onResponse;
         private final long arrivalNanos = System.nanoTime();
-        private List<CheckedCall> calls = new ArrayList<>();
+        private List<Call> calls = new ArrayList<>();
         private long callBytes;
 
         private Submission(Identity identity, Consumer<Response> onResponse) {
@@ -141,7 +139,7 @@ public final class RequestQueue {
             if (calls.isEmpty()) {
                 return;
             }
-            List<CheckedCall> eventCalls = calls;
+            List<Call> eventCalls = calls;
             long eventBytes = callBytes;
             calls = new ArrayList<>();
             callBytes = 0;
@@ -163,27 +161,27 @@ public final class RequestQueue {
         }
 
         private void addCall(Request request, long heapBytes) {
-            calls.add(CheckedCall.checkCall(Call.newBuilder()
+            calls.add(Call.newBuilder()
                     .setRequest(request)
                     .setGroupPrefix(identity.groupPrefix())
                     .setIsPrivileged(identity.hasRole(Identity.Role.ADMIN))
-                    .build()));
+                    .build());
             callBytes += heapBytes;
             if (calls.size() == MAX_CALLS_PER_EVENT) {
                 flush();
             }
         }
 
-        private void refuseCall(CheckedCall call) {
-            if (call.getCall().getRequest().hasWatch()) {
+        private void refuseCall(Call call) {
+            if (call.getRequest().hasWatch()) {
                 runCall(call);
             } else {
-                onResponse.accept(createRefusal(call.getCall().getRequest().getRequestId(), QUEUE_SLOW));
+                onResponse.accept(createRefusal(call.getRequest().getRequestId(), QUEUE_SLOW));
             }
         }
 
-        private void runCall(CheckedCall call) {
-            Request.OperationCase operation = call.getCall().getRequest().getOperationCase();
+        private void runCall(Call call) {
+            Request.OperationCase operation = call.getRequest().getOperationCase();
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
             requestRate.countEvent();

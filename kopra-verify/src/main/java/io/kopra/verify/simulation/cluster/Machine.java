@@ -6,7 +6,6 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.core.CheckedCall;
 import io.kopra.core.Node;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -119,7 +118,7 @@ public final class Machine {
     public boolean submitCall(Call call, Consumer<Response> onResponse) {
         return runOnNode(node -> {
             cluster.getObserver().onCallSubmitted(this, call);
-            node.submitCall(CheckedCall.checkCall(call), response -> {
+            node.submitCall(call, response -> {
                 cluster.getObserver().onCallAnswered(this, call, response);
                 onResponse.accept(response);
             });

@@ -105,3 +105,23 @@ for heartbeats and leases. The loop itself wakes once a second when nothing is d
 With the machine to itself, `mail-write` at 30,000 a second gave 3,459 commits per core-second with 84.9% in budget at
 2 ms, and 3,493 with 98.7% at 1 ms (one run each; the host was busier during the first). At that rate an iteration already
 carries dozens of commits, so the longer interval saves nothing. The default is now 1 ms.
+
+## The order within an iteration
+
+At 150,000 `mail` transactions a second the median write spent 11 ms of its 25 outside the network ([retirement.md](retirement.md)). Two of its
+waits came from serving the queues once, in the order of their priority:
+
+- Client requests came last, so their jobs started when the iteration was nearly over, and a procedure's entry left with the next one.
+- Storage callbacks came first. A sync starts at one flush and takes 0.6 ms, so it ended in the middle of the next iteration, and its
+  `Accepted` waited for the one after that.
+
+Since 2b42716 an iteration takes client requests first, for at most half an interval, and wakes the workers before the other events; and it
+takes the storage callbacks again just before its flush. If the previous iteration ran out of time, replication goes first as before.
+
+| Quiet runs, one each | Per core-second | In budget | Write less Q, p50 / p99 ms | Loop of site c |
+|---|---|---|---|---|
+| Before (the host was about 4% slower) | 13,143 | 98.97% | 11.9 / 32.5 | 0.85 |
+| After | 14,497 | 99.45% | 10.05 / 29.1 | 0.80 |
+
+Earlier runs of the old order had a p50 of 10.9 and 11.5 ms, so the gain is between 1 and 2 ms. I do not claim the CPU: twins put the loop at
+-1.2% and -0.6%. The two halves were not timed apart.

@@ -37,7 +37,8 @@ no reader was ever told about. Hence the write-ahead rule, and the rule that eve
 ## Idle headers
 
 Replicas first stayed on the heap for as long as the cache had room, which made garbage collection the largest cost of a
-write (speed.md). They now leave it about 0.4 s after their last use. `HeaderCache` keeps a copy of each stored header in a
+write (speed.md). They now leave it about 0.4 s after their last use, or as soon as a cold group's write is stable
+(retirement.md). `HeaderCache` keeps a copy of each stored header in a
 128-byte slot off the heap. It is write-through. Keeping dirty headers there as well would save a header write only when a
 group is written twice in one redo window, and would need a second write-back path, so that was not built.
 
@@ -46,6 +47,7 @@ group is written twice in one redo window, and would need a second write-back pa
 The starting design had a few loops in a node. Leases, the change list and the WAL are per node, so several loops would need
 a barrier for each grant ("listed through sequence N on every loop"). The customer's machines have two cores. A node has one
 loop, with reads, procedures, TLS, the WAL and compaction on other threads, and a large machine runs several nodes.
+several-loops.md measures the alternative.
 
 Roles do not call each other back. A changed replica goes on a queue, and each role that has state for it looks again
 (`Roles.handleChangedReplica`). That removed every cycle between the roles, and re-entrancy with it.

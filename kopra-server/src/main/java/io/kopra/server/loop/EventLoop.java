@@ -14,9 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The one thread that runs a node's protocol. An iteration runs queued events by {@link Priority}, waits briefly for
- * the jobs that they submitted, and then flushes. {@link Pacer} decides whether the next one starts with the next event
- * or after a delay, during which producers do not wake the thread.
+ * The one thread that runs a node's protocol. An iteration runs queued events, by {@link Priority} if the loop is
+ * behind, waits briefly for the jobs that they submitted, and then flushes. {@link Pacer} decides whether the next one
+ * starts with the next event or after a delay, during which producers do not wake the thread.
  */
 public final class EventLoop {
     /** After this time, an iteration takes only one event from each remaining queue, so that control events get a turn. */

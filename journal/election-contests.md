@@ -26,3 +26,14 @@ wait at the candidate meanwhile, and are routed again as soon as anybody commits
 
 In the scripted case 443 of the 1,000 writes are now answered within the 10 s, after 18 elections at each site, and the rest afterwards.
 That is progress and no more: the two sites still take turns, since neither can forward to the other.
+
+## The opposite fault: no candidate
+
+Seed 3108098 (at 32b060a) left the shard map's group without a leader for good. Two of its three full sites lost their disks just after its
+first entry. The third had missed that entry, and nobody told it: a witness leaves that to the leader's list, and does not query the full
+sites while too few could answer. It had also promised a witness, which had dropped out of its election on learning the placement. So it
+passed every call to that witness, which had nobody left to pass it to. A client escapes by trying the witness's site; the controller
+cannot.
+
+A node that refuses a call for lack of a leader now sends its log's end to the full sites, which marks one that lags. Sending those
+queries regardless of who is live would also work, and would cost a message for every retained group throughout every outage.

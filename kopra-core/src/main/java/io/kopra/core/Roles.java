@@ -95,7 +95,7 @@ final class Roles {
         elections = new Elections(context, replicator, leases);
         LeaderChoice leaderChoice = new LeaderChoice(context, leases);
 
-        repairer = new Repairer(context, leaderChoice, learner, replicator, elections);
+        repairer = new Repairer(context, leaderChoice, learner, replicator, elections, retention);
         snapshotSender = new SnapshotSender(context);
         snapshotReceiver = new SnapshotReceiver(context, learner, retention);
         overdueCheck = new OverdueCheck(context);

@@ -7,6 +7,7 @@ import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.paxos.Replicator;
+import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Ballots;
@@ -23,18 +24,21 @@ public final class Repairer {
     private final Learner learner;
     private final Replicator replicator;
     private final Elections elections;
+    private final Retention retention;
 
     public Repairer(
             NodeContext context,
             LeaderChoice leaderChoice,
             Learner learner,
             Replicator replicator,
-            Elections elections) {
+            Elections elections,
+            Retention retention) {
         this.context = context;
         this.leaderChoice = leaderChoice;
         this.learner = learner;
         this.replicator = replicator;
         this.elections = elections;
+        this.retention = retention;
     }
 
     /** Starts a repair for a request that waits on it, unless one has just been started. */
@@ -66,6 +70,14 @@ public final class Repairer {
                     .setDeclinedSites(declinedSites | SiteSets.of(context.getSite()));
             learner.sendFetch(replica, site, fetch);
         }
+    }
+
+    /**
+     * Marks the full replicas that lag behind this one, after a call has found no site to lead. One of them may have passed
+     * the call on only because it missed the placement, and nobody lists that to it while the leader is down.
+     */
+    public void markLaggingReplicas(Replica replica) {
+        retention.queryApplied(replica);
     }
 
     /** Finds a leader for a group with undelivered messages. Waiting is not enough: each voter may expect another. */

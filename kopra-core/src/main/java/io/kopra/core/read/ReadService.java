@@ -93,15 +93,16 @@ public final class ReadService {
                 site = otherSite == LeaderChoice.NO_SITE ? site : otherSite;
             }
             if (site != context.getSite() && (site != LeaderChoice.NO_SITE || !replica.hasRows())) {
-                forwardRead(call, voters, site);
+                forwardRead(replica, voters, call, site);
                 return;
             }
         }
         currentReads.awaitCurrent(replica, voters, call, () -> batcher.executeRead(replica, call));
     }
 
-    private void forwardRead(PendingCall call, VoterSet voters, int site) {
+    private void forwardRead(Replica replica, VoterSet voters, PendingCall call, int site) {
         if (site == LeaderChoice.NO_SITE) {
+            repairer.markLaggingReplicas(replica);
             call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {
             forwarder.forwardToSite(call, voters, site);

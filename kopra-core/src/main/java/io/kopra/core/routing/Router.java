@@ -95,6 +95,7 @@ public final class Router {
                 context.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);
             }
         } else if (site == LeaderChoice.NO_SITE) {
+            repairer.markLaggingReplicas(replica);
             call.sendError(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
         } else {
             if (replica.getMark() != null && replica.hasRows() && !context.isDiskFull()) {

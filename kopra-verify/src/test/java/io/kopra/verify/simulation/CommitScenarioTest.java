@@ -4,6 +4,7 @@ import static io.kopra.verify.simulation.ScriptedCluster.A;
 import static io.kopra.verify.simulation.ScriptedCluster.B;
 import static io.kopra.verify.simulation.ScriptedCluster.C;
 import static io.kopra.verify.simulation.ScriptedCluster.D;
+import static io.kopra.verify.simulation.ScriptedCluster.E;
 import static io.kopra.verify.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.verify.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
@@ -134,6 +135,28 @@ class CommitScenarioTest {
         assertThat(writes.subList(0, 100)).anyMatch(PendingResponse::isAnswered);
         assertThat(script.getCounter(B, "elections")).isLessThan(40);
         script.awaitSuccesses(writes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyLiveFullReplicaLearnsOfAGroupWhoseHighestBallotBelongsToAWitness(boolean isRead) {
+        String groupId = "unknown-to-b";
+        Runnable heal = script.isolateSites(B, E);
+        script.runFor(LEASE_NANOS);
+        script.createGroups(List.of(groupId));
+        script.isolateSites(A, C);
+        script.runFor(2 * LEASE_NANOS);
+        heal.run();
+
+        // E starts an election, learns from D that it is a witness, and leaves B with a promise and nothing else.
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.describeReplica(groupId, E).getCommitPosition()).isOne();
+        assertThat(script.describeReplica(groupId, B).getCommitPosition()).isZero();
+
+        script.submit(B, isRead ? script.createRead(groupId) : script.createWrite(groupId));
+        script.runFor(LEASE_NANOS);
+
+        script.awaitSuccesses(List.of(script.submit(B, script.createWrite(groupId))));
     }
 
     @Test

@@ -84,7 +84,7 @@ Pull costs 155 to 200 us for each group of 1.5 entries, 60 of them at the return
 writes 27%, event loop 26%, flush and compaction 22%, network 14%. The three voters that only drop the entries take, by estimate, 45% of
 the total. Deferring that would not relieve the returning site, and would cost more messages later, so I did not build it.
 
-## The pace
+## The first pacer
 
 A window alone, with lane priorities, let the catch-up take every idle core and then some: 52% in budget. `RepairPacer` sets a rate
 from the repairs' delay beyond the round trip, plus the wait for the local WAL. It needs about 4 s to rise from its floor.
@@ -92,7 +92,7 @@ from the repairs' delay beyond the round trip, plus the wait for the local WAL. 
 Its 15 ms threshold is a compromise that I could not tune. A write crosses about six event loops with 25 ms to spare at p99, and a
 repair crosses two, judged at p75, so on a saturated machine writes miss before the pacer slows down. On 50 four-core machines
 the opposite happened: the rate stayed near the floor for the first minute, probably because the ambient delay there is near
-15 ms. The next thing to try is the live writes' own delay, which leaders already measure, carried in heartbeats.
+15 ms. It was replaced: see "The causes, traced".
 
 ## Writes to lagging groups
 
@@ -133,7 +133,7 @@ All had `--cycle-writes`, verified every answer, and found no violation.
 On 50 four-core machines, at 300,000 a second on 40 million groups and before f8e205a, the estimate fell from 44 million to 5.4
 million in the 273 s that the run lasted after the heal, with 83 to 94% in budget.
 
-## What limits it
+## The first reading of the limits
 
 Both catch-up targets are missed. I expected the two changes of f8e205a to bring the run on 32 vCPUs near 99%. It was worse than
 the shorter run before them, at a higher rate and with three times the groups, so their gain is shown only by a scripted test. That run
@@ -171,6 +171,61 @@ The weight shortens the end of a catch-up, where most changes are repeats, and s
 in one round and worse in the other, so it was dropped. A profile of the returning node over its first 9 s does not support that
 suspect either: the lists are under 2% of its samples. The JIT compiler has 19%, the event loop 18%, and store writes 14%
 (speed.md has the compiler's part).
+
+## The causes, traced
+
+[failover.md](failover.md) has the method. Of the suspects above, the compiler and the repeats were real. The trace and a second reading of
+the code gave four more.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| **Stale messages.** The transport held up to 5 s of `Accept`s for the cut site, and delivered them at the heal, on the live lane. Each showed a gap and caused a fetch | In a small run, client requests waited 1.2 s at the returning node, and 1,549 were refused | None is sent to a disconnected peer (ad9a3b3). The wait became 56 ms |
+| **Busy groups bypassed the pacer.** After ten minutes, 1% of the groups lack 30% of the entries, over 100 each, and all are written within seconds. Each write carried the whole log | By calculation, 195,000 entries a second at the heal. A small run applied 16,600 a second and refused 1,761 requests, at 2,400 writes a second | A write carries at most 16. A longer log is fetched at a paced rate, unless the majority needs this vote, and the write goes to the witnesses at once (db93745, 3879d4d) |
+| **The pacer took a long log for a delay**, because it needs a second round trip. Those groups come first in every backlog | From the code; it would explain the 30 s at the lowest rate | Only the first reply is timed, and the rate counts entries, not groups (db93745) |
+| **No lease while the lists are read.** The site's own reads then ask a majority | 4 to 5% of all traffic missed in each such second, at 128 changes a step | Up to 384 changes or 1.25 ms a step, and 64 once half of the peers grant. The marks go to the index at once, and no longer stay on the heap for 1 s (d39c9ca) |
+| **Repeats** | 2.8 for each group in the large run | The leader lists a group once in each outage (a1aa88d) |
+
+Only the first was timed by itself.
+
+### Listing a group once
+
+The stand-in must be a change that the peer is sure to mark. My first draft took any listed accept, and failed convergence at seed
+6137: a new leader's empty accept ends at a position that the peer has, so it marked nothing, and the later write was omitted. Now only
+the leader's own entries count, made while the peer is disconnected. And a change is omitted only where the followers already omit it,
+so the queries about retained entries would still find the group. A version with no table, which omitted the change whenever the group
+had retained entries, was rejected on paper: after two overlapping outages it would leave a whole backlog to those slow queries.
+
+With one change for each group, the mark names the first missed entry, and would clear after the first part of a long log. So a partial
+reply now carries the end of the sender's log, which the receiver marks.
+
+### What the rate costs
+
+A large run with every branch compiled, a cut of 70 s, and the rate raised every 4 s by a temporary switch. The rates are
+twice one node's, for groups that mostly lack one entry.
+
+| Groups a second, both nodes of the site | In budget | Event loop at the returning node |
+|---|---|---|
+| 16,000 | 99.4 to 99.5% | 0.59 |
+| 27,000 to 32,000 | 99.1 to 99.6% | 0.61 to 0.64 |
+| 34,000 | 98.5 to 98.7% | 0.62 |
+| 38,000 to 48,000 | 93.4 to 99.2% | 0.65 to 0.72 |
+
+The repairs' own delay hardly tells these apart. Three runs with a cut of 75 s and only that signal:
+
+| Variant | Groups | Catch-up | In budget meanwhile |
+|---|---|---|---|
+| Limit of 10 ms | 616,329 | 20 s | 92.4% |
+| Limit of 7 ms | 621,660 | 19 s | 94.9% |
+| 10 ms, and the home forwards its first write and takes the group back afterwards (ec78c01, removed by 0a2b581) | 630,758 | 17 s | 93.2% |
+
+The home's first write needs an election, has two round trips of overhead in one allowance of 25 ms, and is a fifth of all misses.
+Forwarding it cut that class by half or more. But it costs a second commit for each group, and the total was within the spread of the runs.
+
+So heartbeats now carry each leader's count of late writes, and the rate settles where 3% are late (3879d4d). Both limits rise where the
+signal is high even at the lowest rate, which is what held the rate down on 50 four-core machines.
+
+Not built: keeping the returning site out of the nearest majority until it has caught up. The budget counts it from the heal, and without it
+sites a and b commit in 70 and 60 ms, against budgets of 65 and 60.
 
 ## Half-accepted positions
 

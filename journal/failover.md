@@ -14,9 +14,9 @@ Site c was cut off; b is its successor.
 
 ## What the trace showed
 
-- **All of it happens at the successor.** The other groups that stalled were b's own. For 1.4 s nothing reaches c. Then one tick routed
-  3,193 reads again and 1,073 elections began, in a small run whose node normally sees 600 requests in that time. Client requests then
-  waited 394 ms for the event loop.
+- **All of it happens at the successor.** The other groups that stalled were b's own. For 1.4 s nothing reaches c. In a small run, the next
+  half second had 3,193 reads that asked a majority and 1,073 elections, at a node that normally sees 1,600 requests in that time.
+  Client requests then waited 394 ms for the event loop.
 - **The refusals were mostly the queue's 250 ms rule**, 10,034 of them against 4,181 by the write window at one node of a large run. Neither
   misjudged: the loop was that far behind for as long as they refused. Calls fail only if that lasts 5 s, which it did while the loop ran
   deoptimized code. So I changed none of the three overload rules.

@@ -56,3 +56,16 @@ Four rules keep a write without a majority from ending as unknown.
 - The reported error is the most informative one, not the last: `NO_MAJORITY` outranks a refused connection.
 
 The exception is an id that the caller supplies. An earlier process may have sent it, so `NO_MAJORITY` decides nothing.
+
+## One wake-up for each write
+
+Each request woke the client's event loop, which put it in a queue and slept until the next paced write. While such a write
+is scheduled, a request is now queued without a wake-up (`FlushScheduler`). It waits at most one interval, as before.
+
+| `mail` at 20,000 a second, five clients on a four-core virtual machine, 3 ms between writes | Before | After |
+|---|---|---|
+| Wake-ups of the process's threads a second | 12,700 | 8,500 |
+| Cores of the process | 1.12 | 0.94 |
+
+The two were switched every 10 s in one run, four times each. On another machine, in consecutive runs, they were 19,000 against
+10,600 wake-ups, and 1.02 against 0.71 cores.

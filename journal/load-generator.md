@@ -35,3 +35,18 @@ works and not how fast it is.
 At 40,000 `mail` transactions a second the generator used 1.4 cores, some of it still for compilation: 0.15 for each of the five clients'
 event loops and 0.3 for the arrival thread, two thirds of which was system time. A quarter of the Java samples were the client's
 memory of positions.
+
+### Carriers of virtual threads
+
+`mail-write` runs each optimistic transaction on a virtual thread, and the JVM has a carrier for each processor. Every start and
+every response then woke an idle carrier, which scanned for work and parked again. Of the carriers' 533 samples, 169 ran
+transactions; `ForkJoinPool.deactivate` had 254, and `signalWork` 148 on all threads.
+
+| 15,000 commits a second, one site, 4 vCPUs, `-XX:ActiveProcessorCount=32`, one run each | Generator cores | Carriers' samples |
+|---|---|---|
+| 32 carriers | 1.69 | 980 |
+| 1 carrier | 0.98 | 333 |
+
+The generator now allows one carrier for each 15,000 transactions a second while traffic runs. The transactions and the client's
+calls are the same. Replacing the transaction function by an asynchronous read and commit would save more, and was not done,
+because the workload is defined by that function.

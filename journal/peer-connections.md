@@ -27,3 +27,24 @@ together took 11 of the I/O thread's 444 samples in the profile of journal/event
 The trust manager was reloaded, yet a test client with a certificate of the added CA was refused. The server's TLS
 context lists its acceptable issuers once, when it is built, and the client then offers no certificate of another. The
 context is now built before any CA is loaded, so it lists none.
+
+## One connection for both directions
+
+Each direction of a lane had its own connection, so no segment could carry the acknowledgement of another. On a loaded node
+`ss` showed 4,200 to 5,000 pure acknowledgements for 10,000 to 13,000 data segments on each inbound connection. On the live
+lane, the peer with the lower address now names itself in the header `kopra-return-address`, and the other sends on that
+stream. By itself this removed a tenth of a server's packets and 6 of 137 points of its machine's CPU
+([scale.md](scale.md)). It gives more with paced frames, because the two directions then alternate.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| A rolling upgrade | An earlier release neither sends nor reads the header, so such a pair keeps two connections. Its `StreamOpened` response has the encoding of an empty frame | A second RPC, which needs a fallback after `UNIMPLEMENTED` |
+| Who may open a connection | Either, as before. The higher address uses its own until the other's arrives and after that ends | Only the lower, which would have to connect without having a frame to send |
+| A partition, seen from the accepting side | `TCP_USER_TIMEOUT` of 2 s on that socket alone, which `AcceptedSockets` finds | The timeout on every accepted socket, which would disconnect a client that pauses. Using the stream only while frames arrive on it: after a heal they do, while this side still waits in TCP's backoff |
+| Which lanes | Live | Control has 20 frames a second, and bulk frames are large |
+
+The caller checks the role and the expiry of the callee's certificate for each returned frame, as the callee does for the
+caller's. A change of connection can reorder two frames once, which the protocol tolerates. Five nodes were upgraded from
+879dd19 one at a time under `mail`, with no failed transaction.
+
+Removing the `StreamOpened` message broke the incremental build, because the generated class stayed behind. It is kept.

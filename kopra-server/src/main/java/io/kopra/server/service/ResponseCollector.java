@@ -21,12 +21,15 @@ final class ResponseCollector {
     /** The response to a younger request is never delayed. */
     static final long MIN_AGE_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** This many responses already share the cost of their packet. */
+    static final int MAX_WAITING_RESPONSES = 4;
+
     private final EventLoop loop;
     private final BooleanSupplier mayDelay;
     private final LongSupplier clock;
     private final Consumer<List<Response>> sender;
     private List<Response> responses = new ArrayList<>();
-    private boolean hasUrgentResponse;
+    private boolean mustSend;
     private long lastSendNanos;
 
     ResponseCollector(EventLoop loop, BooleanSupplier mayDelay, LongSupplier clock, Consumer<List<Response>> sender) {
@@ -43,20 +46,21 @@ final class ResponseCollector {
             loop.runAfterIteration(this::sendIfDue);
         }
         responses.add(response);
-        hasUrgentResponse = hasUrgentResponse
+        mustSend = mustSend
+                || responses.size() >= MAX_WAITING_RESPONSES
                 || clock.getAsLong() - arrivalNanos < MIN_AGE_NANOS
                 || response.getSerializedSize() > DataCall.UNCOUNTED_HANDOVER_BYTES;
     }
 
     private void sendIfDue() {
         long nowNanos = clock.getAsLong();
-        if (mayDelay.getAsBoolean() && !hasUrgentResponse && nowNanos - lastSendNanos < MAX_DELAY_NANOS) {
+        if (mayDelay.getAsBoolean() && !mustSend && nowNanos - lastSendNanos < MAX_DELAY_NANOS) {
             loop.runAfterNextIteration(this::sendIfDue);
             return;
         }
         sender.accept(responses);
         responses = new ArrayList<>();
-        hasUrgentResponse = false;
+        mustSend = false;
         lastSendNanos = nowNanos;
     }
 }

@@ -63,6 +63,15 @@ class ResponseCollectorTest {
     }
 
     @Test
+    void sendsItWhenEnoughResponsesWait() throws Exception {
+        for (int count = 1; count < ResponseCollector.MAX_WAITING_RESPONSES; count++) {
+            addResponse(SLOW_RESPONSE, ResponseCollector.MIN_AGE_NANOS);
+        }
+
+        assertThat(takeNext(messages)).hasSize(ResponseCollector.MAX_WAITING_RESPONSES);
+    }
+
+    @Test
     void sendsItAfterTheMaximumDelayWithNoFurtherEvent() throws Exception {
         nowNanos.set(ResponseCollector.MAX_DELAY_NANOS);
 

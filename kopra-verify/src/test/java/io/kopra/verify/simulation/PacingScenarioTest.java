@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A node trades latency for fewer frames only while it is busy. */
 class PacingScenarioTest {
     private static final long MILLISECOND_NANOS = 1_000_000;
+    private static final long PACING_INTERVAL_NANOS = 2_700_000;
 
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
     private final List<Long> sendTimesNanos = new ArrayList<>();
@@ -39,29 +40,31 @@ class PacingScenarioTest {
         List<PendingResponse> writes = submitWrites(groupIds, 1_200);
         sendTimesNanos.clear();
         writes.addAll(submitWrites(groupIds, 200));
-        assertThat(computeGapsNanos()).hasSizeGreaterThan(10).allMatch(gapNanos -> gapNanos > 2 * MILLISECOND_NANOS);
+        assertThat(computeMedianGapNanos()).isGreaterThanOrEqualTo(PACING_INTERVAL_NANOS);
         script.awaitSuccesses(writes);
 
         script.runFor(LEASE_NANOS);
         sendTimesNanos.clear();
         script.awaitSuccesses(submitWrites(groupIds, 50));
-        assertThat(computeGapsNanos()).anyMatch(gapNanos -> gapNanos < 2 * MILLISECOND_NANOS);
+        assertThat(computeMedianGapNanos()).isLessThan(PACING_INTERVAL_NANOS);
         script.auditCluster();
     }
 
-    /** Submits two writes in each millisecond. */
+    /** Submits one write in each millisecond. */
     private List<PendingResponse> submitWrites(List<String> groupIds, int writeCount) {
         List<PendingResponse> writes = new ArrayList<>();
         for (int index = 0; index < writeCount; index++) {
             writes.add(script.execute(A, script.createWrite(groupIds.get(index % groupIds.size()))));
-            script.runFor(MILLISECOND_NANOS / 2);
+            script.runFor(MILLISECOND_NANOS);
         }
         return writes;
     }
 
-    private List<Long> computeGapsNanos() {
-        return IntStream.range(1, sendTimesNanos.size())
-                .mapToObj(index -> sendTimesNanos.get(index) - sendTimesNanos.get(index - 1))
-                .toList();
+    private long computeMedianGapNanos() {
+        long[] gapsNanos = IntStream.range(1, sendTimesNanos.size())
+                .mapToLong(index -> sendTimesNanos.get(index) - sendTimesNanos.get(index - 1))
+                .sorted()
+                .toArray();
+        return gapsNanos[gapsNanos.length / 2];
     }
 }

@@ -35,7 +35,7 @@ final class FramePacer {
     }
 
     void recordSend(long nowNanos) {
-        nextSendNanos = nowNanos + INTERVAL_NANOS;
+        nextSendNanos = nowNanos + io.kopra.api.Knobs.tickMicros * 1000 - 300_000;
         waitingMessageCount = 0;
     }
 

@@ -28,7 +28,7 @@ final class FlushPacer {
 
     /** Takes a token, and returns how long the write must wait for it. */
     long reserveWrite(long nowNanos) {
-        long intervalNanos = io.kopra.api.Knobs.clientMicros > 0 ? io.kopra.api.Knobs.clientMicros * 1000 : intervalSource.getAsLong();
+        long intervalNanos = intervalSource.getAsLong();
         long backlogNanos = Math.max(0, refillNanos - nowNanos);
         refillNanos = nowNanos + backlogNanos + intervalNanos;
         return Math.max(0, backlogNanos - (BURST_WRITE_COUNT - 1) * intervalNanos);

@@ -38,7 +38,7 @@ final class FlushScheduler {
     void submitTask(Runnable task) {
         ((AbstractEventExecutor) eventLoop).lazyExecute(task);
         // Read after the task is queued: the loop empties its queue after the last flush, before it sleeps.
-        if (delayedFlushCount.get() == 0 || io.kopra.api.Knobs.x > 0) {
+        if (delayedFlushCount.get() == 0) {
             eventLoop.execute(() -> {});
         }
     }

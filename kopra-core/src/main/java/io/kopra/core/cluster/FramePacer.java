@@ -35,7 +35,7 @@ final class FramePacer {
     }
 
     void recordSend(long nowNanos) {
-        nextSendNanos = nowNanos + io.kopra.api.Knobs.tickMicros * 1000 - 300_000;
+        nextSendNanos = nowNanos + INTERVAL_NANOS;
         waitingMessageCount = 0;
     }
 

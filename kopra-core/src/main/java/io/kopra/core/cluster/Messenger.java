@@ -40,7 +40,6 @@ public final class Messenger {
         long dueNanos;
         long attachedMapVersion;
         boolean isQueued;
-        long nextSendNanos;
 
         Channel(int memberId, Lane lane, long attachedMapVersion) {
             this.memberId = memberId;
@@ -146,13 +145,12 @@ public final class Messenger {
         long earliestPacedNanos = pacer.getEarliestSendNanos(nowNanos);
         for (Channel channel : queuedChannels) {
             boolean isPaced = isPaced(channel);
-            long sendNanos = isPaced ? Math.max(channel.dueNanos, Math.max(earliestPacedNanos, channel.nextSendNanos)) : channel.dueNanos;
+            long sendNanos = isPaced ? Math.max(channel.dueNanos, earliestPacedNanos) : channel.dueNanos;
             if (sendNanos <= dueNanos) {
                 sendFrame(channel);
                 channel.isQueued = false;
                 if (isPaced) {
                     pacer.recordSend(nowNanos);
-                    channel.nextSendNanos = nowNanos + io.kopra.api.Knobs.linkMicros * 1000 - 300_000;
                 }
             } else {
                 nextDueNanos = Math.min(nextDueNanos, sendNanos);

@@ -12,7 +12,7 @@ final class Pacer {
     /** Random arrivals often leave one delay without a batch, and seldom this many in a row. */
     static final int MIN_EMPTY_DELAYS = 4;
 
-    private long intervalNanos;
+    private final long intervalNanos;
 
     /** The time at which the bucket is full again. */
     private long refilledNanos;
@@ -25,7 +25,6 @@ final class Pacer {
 
     /** Takes a token for an iteration that started at {@code startNanos}, and returns when the next may start. */
     long recordIteration(long startNanos) {
-        intervalNanos = io.kopra.api.Knobs.loopMicros * 1000;
         long burstNanos = BURST_ITERATIONS * intervalNanos;
         refilledNanos = Math.min(Math.max(refilledNanos, startNanos) + intervalNanos, startNanos + burstNanos);
         return refilledNanos - burstNanos + intervalNanos;

@@ -56,7 +56,6 @@ final class WorkerPool implements Workers {
 
     @Override
     public <T> void submitJob(Supplier<T> job, Consumer<T> onResult) {
-        if (io.kopra.api.Knobs.inlineJobs > 0) { submitShortJob(job, onResult); return; }
         roundJobCount++;
         queuedJobCount.incrementAndGet();
         queuedJobs.add(new Job<>(job, onResult, round));

@@ -54,7 +54,7 @@ final class ResponseCollector {
 
     private void sendIfDue() {
         long nowNanos = clock.getAsLong();
-        if (mayDelay.getAsBoolean() && !mustSend && nowNanos - lastSendNanos < io.kopra.api.Knobs.holdMicros * 1000) {
+        if (mayDelay.getAsBoolean() && !mustSend && nowNanos - lastSendNanos < MAX_DELAY_NANOS) {
             loop.runAfterNextIteration(this::sendIfDue);
             return;
         }

@@ -120,7 +120,7 @@ final class PeerLink {
     }
 
     private void sendQueuedFrames() {
-        if (io.kopra.api.Knobs.duplex > 0 && returnStream != null && returnStream.isOpen()) {
+        if (returnStream != null && returnStream.isOpen()) {
             sendWhileReady(returnStream::isReady, returnStream::sendFrame);
             return;
         }

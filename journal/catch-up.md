@@ -227,6 +227,29 @@ signal is high even at the lowest rate, which is what held the rate down on 50 f
 Not built: keeping the returning site out of the nearest majority until it has caught up. The budget counts it from the heal, and without it
 sites a and b commit in 70 and 60 ms, against budgets of 65 and 60.
 
+## What limits it
+
+Both catch-up targets are still missed. Two large runs with all these changes, 1.1 million groups and a cut of 120 s. They also had a
+frame pacing that added 3 ms to a write and was later reduced, so even the seconds of the cut were only 98.1 to 98.9% in budget.
+
+| Late writes allowed | Groups | Catch-up | Groups a second | In budget: in all; the first 4 s; from the eighth second | Failed calls |
+|---|---|---|---|---|---|
+| 3%, the default | 943,911 | 42 s | 22,500 | 95.5%; 66 to 83%; 96 to 99% | 0 |
+| 6% | 979,048 | 32 s | 30,600 | 94.3%; 70 to 91%; 91 to 99% | 0 |
+
+- **The two targets compete for the returning site's event loops.** That site is in every group's nearest majority, so each write waits
+  for its loop twice. Two nodes gave 99% up to about 30,000 groups a second and 94% at 45,000. Its profile is flat: decoding and applying
+  entries, header look-ups, write-back, with no part over an eighth. So the default favors live traffic. The rate is for each node, and at
+  its lowest, 15 nodes in a site would repair 45,000 groups of one entry a second; that was not measured.
+- **The first seconds alone exceed the allowance.** They lose as much as 1 s of all traffic, and 1% of a catch-up of 45 s is 0.45 s. Half a
+  second after the heal, requests wait up to 0.3 s at the successor, whose samples are then in the code that serves fetches. That code has
+  never run, and is interpreted; its worker pool also grew by 15 threads in one run. Then the returning site's own reads miss until it has its leases.
+- **A home's first write** is a third of the later misses, by a median of 3 ms. Forwarding it deserves a longer trial than its one run.
+- **Entries, not groups, set the cost.** These groups lack 1.6 entries each. After ten minutes on 2 million groups they lack 3.8, which the
+  pacer charges as 60% more.
+
+Not tried: applying learned entries outside the event loop, which would need a WAL record that the loop does not decode.
+
 ## Half-accepted positions
 
 Plain kills leave only the positions in flight, a few hundred each, so 100,000 would take 20 minutes or more. The campaign first

@@ -45,6 +45,7 @@ The first four went in together, and were not timed one by one. Each has a test 
 | Large, on a very busy host | After | The same | 3.96, 2.46 s | 90, 39, 32, 41, 58, 87% | 14,215 |
 | Large | After | Every branch | 2.58, 0.48 s | 95, 85, 88, 99.0, 99.5, 99.6% | 0 |
 | Large, three more runs | After | Every branch | 2.65, 0.44 s; 2.66, 0.45 s; 2.25, 0.44 s | In the fourth second 93.9, 98.4, 99.3%; in the fifth 99.4 to 99.5% | |
+| Large, two runs with a frame pacing of 3 ms, later reduced | After | Every branch | 2.25, 0.41 s; 2.70, 0.41 s | From the fourth second, 98.1 to 98.9% | |
 
 The small runs differ in rate, and no large run had the old code with every branch compiled. So these figures do not divide the gain
 between the protocol and the compiler. They do show that the protocol changes are not enough alone. A node now compiles every branch
@@ -56,7 +57,7 @@ unless it has a trained cache ([cold-start.md](cold-start.md)).
   site wait for the hedge, 50 ms beyond the round trip, and then for a farther voter. That is the price of leaving the witnesses out
   ([speed.md](speed.md)). It affects the writes of about 0.1 s.
 - **The successor does double work** for the whole outage, since the latency budget names it. Its loop went from 0.40 to 0.54 of a core,
-  and 0.75 at the peak of the failover. Most of the extra is elections and reads that ask a majority. So a cluster at its full peak cannot
-  lose a site and stay in budget; half of the peak can.
+  and 0.75 at the peak of the failover. Most of the extra is elections and reads that ask a majority. So I expect that a cluster at its full
+  peak cannot lose a site and stay in budget. Only half of the peak was measured.
 - Not built: asking only the nearest majority for a read, and leaving the farther witness out during an outage. The first saves one reply in
   three. The second would make a second failure cost a fetch for every group.

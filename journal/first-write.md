@@ -94,5 +94,5 @@ work at the moment when the successor is busiest, which is what limits the recov
 | 65,000 a second, 2,050,000 groups, ten nodes on 32 vCPUs, commit 9790ed3, one run | 98.0, 79.2, 35.1, 52.2, 77.7, 93.5, 97.8, 98.7, 98.8% | **Missed** |
 
 In the large run, the stall was 3.5 s, no request failed during the cut, and the time from 3 s to the heal was 99.28% in budget. Its
-first three periods of 20 s were 94.7, 98.7 and 99.3%. Those seconds were not profiled. My guess is the burst: 2 s of the dark site's
-requests reach the successor together, each with an election and a group to load.
+first three periods of 20 s were 94.7, 98.7 and 99.3%. Those seconds were not profiled. My guess was the burst: 2 s of the dark site's
+requests reach the successor together, each with an election and a group to load. [failover.md](failover.md) traces and reduces it.

@@ -50,8 +50,116 @@ Wrong guesses:
   a pool of one was no better.
 - That removing a thread would remove its CPU time. As in [event-loop.md](event-loop.md), the cost is per frame.
 
-Not built: one connection for both directions between two peers, so that acknowledgements travel with data; and pacing the
-responses to each client. Both cut packets, which is the only change that helped.
+Only cutting packets helped, so the next round went on with that.
+
+## Fewer packets
+
+### Method
+
+Five two-core servers and a four-core generator, `mail` at 4,000 a second for each server on 100,000 groups, G1. A temporary
+switch (0801150, a later rebuild of it, removed by the next commit) changed a setting in all running processes every 10 s, and each setting had three
+or four turns. Packets are those of the cluster's interface, and CPU is in percent of one core of the machine's 200, both as
+the mean of the servers. Compare only within a table: in one run the same work took 55% on one machine and 133% on its twin.
+Unless a line says otherwise, the client wrote every 3 ms, as it does with four nodes in a site.
+
+### What the packets were
+
+Before the changes, with the client at 1.5 ms, a server sent about 3,000 packets a second and received 3,200. The tunnel's threads
+took 51%. Over all runs that is **80 to 115 µs for each packet**, and about 50 µs on the quietest machine.
+
+| Kind | Finding |
+|---|---|
+| Live frames and client batches | Nearly all data segments: one for each peer in most iterations |
+| Pure acknowledgements | Four for ten frames |
+| HTTP/2 window updates, pings and keepalives | 24 to 31 segments against 10,000 to 13,000 on a connection. A fixed window already turns gRPC's bandwidth probes off |
+| Several segments for one frame | Not at this size: the MTU is 60,000, and a flush is one system call |
+| Heartbeats and leases | At most 20 frames a second for each peer, by their schedule |
+| Frames with only retirement notices | They already wait 20 ms for an urgent frame |
+
+So there were no useless packets apart from the acknowledgements. Frames were too small.
+
+### Each change by itself
+
+| Each line adds to the one above | Packets in, out | Tunnel | Machine | In budget, each turn |
+|---|---|---|---|---|
+| Before | 2,614, 2,670 | 51 | 137 | 94.2, 89.9, 96.8, 95.0 |
+| [One connection](peer-connections.md), and [fewer client wake-ups](client-transport.md) | 2,347, 2,401 | 47 | 131 | 93.5, 93.2, 97.8, 94.6 |
+| Live frames leave together every 3 ms | 1,672, 1,751 | 38 | 120 | 97.8, 97.1, 96.1, 95.7 |
+| Commit responses wait up to 3 ms | 1,599, 1,601 | 37 | 120 | 91.0, 96.2, 99.1, 97.0 |
+| Not kept: frames every 4 ms | 1,399, 1,403 | 34 | 122 | 96.3, 93.0, 95.0, 96.5 |
+| Not kept: 3 ms, and iterations of 1.5 ms | 1,482, 1,469 | 34 | 123 | 92.0, 93.5, 88.6, 88.1 |
+
+The generator of that run had 60% of steal time, and compactions fell into the last line's turns. On another cluster, with the
+sockets on the loop's thread, everything together (and Reno) gave 98.8, 99.2 and 99.6% against 94.7, 91.8 and 98.8%. In a fourth turn a
+machine was lost, and they gave 94.5 and 91.1%. On 25 servers at 2,000 a second each, pacing did nothing for the budget: 94.6%
+without, 94.2% with frames paced, and 94.5% with responses too. Paced responses save the generators 8% of their packets.
+
+### On one large machine
+
+**Pacing costs a write 3 to 4 ms.** `mail` at 150,000 a second on a quiet 32-vCPU machine, one run of 12 s each:
+
+| Paced | Per core-second | In budget | Write less Q: p50, p99 ms | Cores: I/O threads, proxy |
+|---|---|---|---|---|
+| Nothing | 15,127 | 99.74% | 9.7, 24.6 | 1.71, 1.0 |
+| Responses | 15,270 | 99.36% | 10.1, 30.2 | 1.72, 1.0 |
+| Responses and frames | 16,366 | 99.22% | 13.4, 28.4 | 1.31, 0.6 |
+
+That is 8% less CPU for three times the misses, and on a slightly busy host 140,000 a second kept only 97.8%. I had expected
+the gain of the small machines, but these frames already held dozens of messages. So a node now sends as soon as 32 messages or 4
+responses wait (cd6ccce). By my count a two-core server reaches that only near 6,000 a second. The limit has no run of its own
+here; [performance](../docs/performance.md) names the build of each later figure.
+
+`mail-write` at 27,000 a second went from 4,179 to 5,285 commits per core-second with all changes before that limit, at 99.6% in
+budget both times. About half of that gain was a quieter host and less compaction. Its generator went from 4.8 to 1.7 cores
+([load-generator.md](load-generator.md)), and its proxy, which is unchanged and forwards fewer chunks, from 0.7 to 0.4.
+
+Light load is below the thresholds: at 1,000 a second, p50 went from 0.58 to 0.54 ms for a read, and from Q + 2.13 to Q + 2.03 ms
+for a write.
+
+| Also tried | Result | Why not kept |
+|---|---|---|
+| An interval for each link, not one for all | 123% against 121% | No better, and one wake-up serves all links |
+| Netty on the loop's thread, again | The two threads took 35% apart and 32 to 34% together, in different runs | No clear gain, as before |
+| With that, every job on the loop | 94% against 103%, and 97.1% against 95.8% in budget | A cold read or a slow procedure would stop the node. It bounds what any cheaper hand-off can gain |
+| Reno for BBR, the machines' default | 91.2% in budget with both, 100 s each | `ss` did catch BBR's probe, which holds a connection to 4 segments with data waiting, but it does not show in the result |
+| `SCHED_IDLE` for the compiler, compaction and the store | 97.5% in budget against 97.1% | Within the noise, as before |
+| A 0.3 ms scheduler slice for the other threads | The same waits for a core: 25% against 24% for the loop | No gain |
+
+### Old against new on 25 servers
+
+Both builds ran side by side on the same 25 two-core machines, and took turns under three five-core generators: 300,000 groups,
+30 s for each run. The new build also has the store's changes of that time, and compiles every branch, which costs 6 to 8% of CPU.
+
+| For each server | In budget: 879dd19, 9421d41 | Packets out | Machine | Server |
+|---|---|---|---|---|
+| 1,000 | 97.3, 96.6% | 2,287, 2,044 | 105, 101 | 51, 52 |
+| 2,000 | 92.8, 95.2% | 2,982, 2,334 | 122, 119 | 60, 62 |
+| 4,000 | 66.8, 81.1% | 2,777, 2,175 | 154, 140 | 87, 83 |
+| 6,000 | 61.9, 68.8% | 2,763, 2,098 | 157, 152 | 94, 95 |
+
+These machines were slower than those of the earlier runs, where 56c7147 kept 99.4% at 1,000. Servers had 5 to 12% of steal
+time on average and one had 58%. At the two low rates one generator saw 2 to 6 points less than the other two, which agreed on
+98.3 to 98.7% at 1,000 for both builds. At 6,000, 0.39% and 0.08% of the transactions failed.
+
+### The arithmetic of the miss
+
+A write from another site makes five passes through nodes and six through tunnels, and has 25 ms. At 4,000 a second a thread
+waits 0.1 to 0.4 ms for a core at each wake-up, and a pass has about seven wake-ups. Writes at the home took 10 to 15 ms more than Q at
+p50 on machines that were 100% busy, and 20 to 30 ms more at 130 to 140%. So 99% needs every machine below about 100%.
+
+| At 6,000 a second, on 25 servers | CPU |
+|---|---|
+| Tunnel: 4,350 packets | 46 |
+| I/O thread and WAL, which follow packets and iterations | 26 |
+| Loop, workers, store and compaction, which follow transactions | 64 |
+| Compiler, collector and the kernel's other work | 16 |
+| All | 152 |
+
+**Without the tunnel and the I/O thread, these machines would still be at 87%**, and those of site c, which holds every group, at
+about 100%. The same code took 26 to 55% in all
+on the one quiet machine, at 4,000 a second. The remaining factor is in the machines, whose caches and cores are shared, and in
+the cost of a transaction ([speed.md](speed.md)). Fewer clients for each node would help too: over two fifths of the packets above were the
+generators'.
 
 ## What limits the other runs
 
@@ -72,6 +180,7 @@ responses to each client. Both cut packets, which is the only change that helped
 | 40 million groups, the cut; 5, 10 and 25 servers | 56c7147, with the longer batch interval in the client, except in the first of each pair of runs at 5 and 10 |
 | 50 two-core servers on 5 million groups, the power losses, 1,000 processes | 48b333e |
 | `mail-write`, 250 machines, 100 processes | d4cacb9 |
+| Old against new on 25 servers | 879dd19; 9421d41 with the experiment's switch at its defaults, before the limit of 32 messages |
 
 The eight-core generators used ZGC, except while loading. The 1,000 processes had `-Xmx400m` and the serial collector, and
 the 100 had `--node-memory 400`.

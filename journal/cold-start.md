@@ -49,6 +49,8 @@ compiled for 4.6 s through a cut and a heal, against 211 and 13 s for an earlier
 
 The training run must not have the trap limits: optimized code records no profile, so only a trap shows it the new branch.
 
+The steady cost of the profiles is known only from the table (+4% and -1%); twins were not run.
+
 What remains: code that only an outage makes hot is still compiled then. JDK 25 caches profiles and not machine code, so a cold
 node still needs about 11 CPU seconds of C2. The profiles are those of `mail`; other procedures warm up as before.
 

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.*;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
@@ -49,14 +49,14 @@ final class RocksOptions implements AutoCloseable {
 
     RocksOptions(long memoryBytes) {
         this.cache = registerResource(new HyperClockCache(memoryBytes, 0, -1, false));
-        this.memtableBytes = Math.min(memoryBytes / 4, Long.getLong("mem",128)<<20);
+        this.memtableBytes = Math.min(memoryBytes / 4, MAX_MEMTABLE_BYTES);
     }
 
     DBOptions createDatabaseOptions() {
         return registerResource(new DBOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
-                .setAtomicFlush(true).setUseDirectIoForFlushAndCompaction(Boolean.getBoolean("direct")).setAllowMmapReads(Boolean.getBoolean("mmap"))
+                .setAtomicFlush(true)
                 // Memtables are charged to the block cache, which shrinks as they grow.
                 .setWriteBufferManager(registerResource(new WriteBufferManager(2 * memtableBytes, cache)))
                 .setAllowConcurrentMemtableWrite(false)
@@ -66,8 +66,8 @@ final class RocksOptions implements AutoCloseable {
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setAllowFAllocate(false)
                 .setMaxManifestFileSize(2 << 20)
-                .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
-                .setMaxLogFileSize(1 << 30)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(3)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
@@ -79,7 +79,7 @@ final class RocksOptions implements AutoCloseable {
         descriptors.add(new ColumnFamilyDescriptor(
                 RocksDB.DEFAULT_COLUMN_FAMILY,
                 registerResource(new ColumnFamilyOptions())
-                        .setTableFormatConfig(createTableFormat(false))
+                        .setTableFormatConfig(createTableFormat())
                         .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)));
         for (Table table : Table.values()) {
             descriptors.add(new ColumnFamilyDescriptor(
@@ -100,36 +100,40 @@ final class RocksOptions implements AutoCloseable {
         ColumnFamilyOptions options = switch (table) {
             case ROWS ->
                 createUniversalOptions()
-                        .setEnableBlobFiles(!Boolean.getBoolean("noblob"))
+                        .setEnableBlobFiles(true)
                         .setMinBlobSize(MIN_BLOB_BYTES)
-                        .setBlobCompressionType(CompressionType.valueOf(System.getProperty("bc","LZ4")+"_COMPRESSION"))
+                        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
                         .setBlobCompactionReadaheadSize(32 << 10);
             // Headers are rewritten with every commit and mostly read from the header cache, so they merge lazily.
-            case HEADERS -> createUniversalOptions().setLevel0FileNumCompactionTrigger(Integer.getInteger("htrig",10));
+            case HEADERS -> createUniversalOptions().setLevel0FileNumCompactionTrigger(10);
             case ENTRIES, METADATA -> createDeleteHeavyOptions();
         };
-        options.setTableFormatConfig(createTableFormat(table==Table.ROWS))
+        options.setTableFormatConfig(createTableFormat())
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(!hasPrefixFilter(table))
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
-                .setBottommostCompressionType(CompressionType.valueOf(System.getProperty("bm","LZ4")+"_COMPRESSION"));
+                .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
         return hasPrefixFilter(table) ? options.useCappedPrefixExtractor(PREFIX_BYTES) : options;
     }
 
-    /** Writes spread over all groups, so leveled compaction would rewrite a whole level for every few flushes. */
+    /**
+     * Writes spread over all groups, so leveled compaction would rewrite a whole level for every few flushes. A merge
+     * takes at least eight runs, and no run that is larger than the newer ones together: that rewrites a third fewer
+     * keys than merges of four, and leaves two or three more runs for a read (journal/row-store.md).
+     */
     private ColumnFamilyOptions createUniversalOptions() {
         // The Java binding has no setter for max_read_amp, the number of sorted runs that forces a merge.
         // Each write is sorted, so an insert with a hint searches from the previous key, not from the skip list's top.
         return parseOptions(Map.of(
                         "compaction_options_universal",
-                        "{min_merge_width="+Integer.getInteger("width",8)+";size_ratio="+Integer.getInteger("ratio",0)+";max_read_amp="+Integer.getInteger("amp",20)+";max_size_amplification_percent="+Integer.getInteger("sa",200)+";stop_style=kCompactionStopStyle"+System.getProperty("stop","Total")+"Size}", "enable_blob_direct_write", System.getProperty("bdw","false"), "blob_compression_opts", "{level="+System.getProperty("level","32767")+"}",
+                        "{min_merge_width=8;size_ratio=0;max_read_amp=20;max_size_amplification_percent=200}",
                         "memtable_insert_with_hint_prefix_extractor",
                         "capped:1"))
-                .setCompactionStyle(Boolean.getBoolean("leveled")?CompactionStyle.LEVEL:CompactionStyle.UNIVERSAL).setMaxBytesForLevelBase(Boolean.getBoolean("noblob") ? 4 * memtableBytes : memtableBytes).setLevelCompactionDynamicLevelBytes(true).setNumLevels(Integer.getInteger("levels",7))
-                .setLevel0FileNumCompactionTrigger(Integer.getInteger("trig",4))
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setLevel0FileNumCompactionTrigger(4)
                 .setLevel0SlowdownWritesTrigger(38)
                 .setLevel0StopWritesTrigger(48);
     }
@@ -150,13 +154,13 @@ final class RocksOptions implements AutoCloseable {
     }
 
     /** Indexes and filters are partitioned: a whole one that does not fit the cache would be read for every lookup. */
-    private BlockBasedTableConfig createTableFormat(boolean isRows) {
+    private BlockBasedTableConfig createTableFormat() {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
-                .setBlockSize(Integer.getInteger("block",8) << 10).setMetadataBlockSize(Integer.getInteger("meta",4)<<10).setIndexSearchType(IndexSearchType.valueOf(System.getProperty("search","kBinary"))).setWholeKeyFiltering(!Boolean.getBoolean("nowhole")||!isRows).setBlockRestartInterval(Integer.getInteger("restart",16)).setDataBlockIndexType(Boolean.getBoolean("hash")?DataBlockIndexType.kDataBlockBinaryAndHash:DataBlockIndexType.kDataBlockBinarySearch).setSeparateKeyValueInDataBlock(Boolean.getBoolean("sep"))
+                .setBlockSize(8 << 10)
                 .setFilterPolicy(registerResource(new BloomFilter(10)))
-                .setIndexType(Boolean.getBoolean("full")?IndexType.kBinarySearch:IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(!Boolean.getBoolean("full"))
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true);

@@ -27,6 +27,9 @@ public final class DiskStorage implements Storage, Closeable {
     /** The pause after a reclamation pass is at least this many times as long as the pass, unless the disk is full. */
     private static final int RECLAMATION_PAUSE_FACTOR = 4;
 
+    /** These threads mostly wait for the disk, so their number does not follow the processor count. */
+    private static final int REPLAY_THREAD_COUNT = 16;
+
     private final RocksStore store;
     private final StorageEngine engine;
     private final DiskSpaceMonitor diskSpace;
@@ -90,8 +93,8 @@ public final class DiskStorage implements Storage, Closeable {
 
     @Override
     public long replayWal(BatchReplayer replayer) {
-        try (ExecutorService applyExecutor = Executors.newSingleThreadExecutor()) {
-            long lastSequence = engine.replayWal(replayer, applyExecutor);
+        try (ExecutorService executor = Executors.newFixedThreadPool(REPLAY_THREAD_COUNT)) {
+            long lastSequence = engine.replayWal(replayer, executor);
             pipeline.startThreads();
             reclamationThread.start();
             return lastSequence;

@@ -54,19 +54,21 @@ public final class StorageEngine implements Closeable {
     /**
      * Implements {@link io.kopra.core.environment.Storage#replayWal}. This step cannot be repeated.
      *
-     * @param applyExecutor writes to the store; after an exception, it must finish before the store is closed
+     * @param executor prefetches from the store and writes to it; after an exception, it must finish before the store is closed
      * @throws DataDamageException if a synced batch is corrupt or missing, possibly after some have been replayed
      */
-    public long replayWal(BatchReplayer replayer, Executor applyExecutor) throws IOException {
+    public long replayWal(BatchReplayer replayer, Executor executor) throws IOException {
         StoreProgress start = appliedProgress;
-        ReplayWriter writer = new ReplayWriter(store, applyExecutor);
-        long lastSequence = wal.recoverBatches(start.redoSequence(), start.appliedSequence(), (sequence, records) -> {
+        ReplayWriter writer = new ReplayWriter(store, executor);
+        ReplayWindow window = new ReplayWindow(replayer, executor, (sequence, records) -> {
             List<StoreWrite> writes = replayer.replayBatch(sequence, records);
             if (!writes.isEmpty()) {
                 writer.addWrites(
                         writes, new StoreProgress(Math.max(sequence, start.appliedSequence()), start.redoSequence()));
             }
         });
+        long lastSequence = wal.recoverBatches(start.redoSequence(), start.appliedSequence(), window);
+        window.drainBatches();
         writer.flushWrites();
         appendedSequence = lastSequence;
         syncedSequence = lastSequence;

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds a node's state from the store and the WAL. A record is skipped if its group's header is at least as new.
  * Rows may be newer than their header; applying the same effects again, in order, ends in the same rows.
  */
-public final class Recovery implements Replica.Effector {
+public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     private final Storage storage;
+    private final HeaderPrefetcher headerPrefetcher;
     private final Map<String, Replica> dirtyReplicas = new LinkedHashMap<>();
     private final ArrayDeque<RecoveredState.LoggedAccept> unsettledAccepts = new ArrayDeque<>();
     private final Map<Integer, Long> dropSequences = new HashMap<>();
@@ -38,12 +39,13 @@ public final class Recovery implements Replica.Effector {
 
     private Recovery(Storage storage) {
         this.storage = storage;
+        headerPrefetcher = new HeaderPrefetcher(storage);
     }
 
     /** Blocks until the WAL is replayed. */
     public static RecoveredState recoverState(Storage storage) {
         Recovery recovery = new Recovery(storage);
-        long lastSequence = storage.replayWal(recovery::replayBatch);
+        long lastSequence = storage.replayWal(recovery);
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             return new RecoveredState(
                     readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()),
@@ -56,7 +58,13 @@ public final class Recovery implements Replica.Effector {
         }
     }
 
-    private List<StoreWrite> replayBatch(long sequence, WalBatch batch) {
+    @Override
+    public void prefetchBatch(WalBatch batch) {
+        headerPrefetcher.readHeaders(batch);
+    }
+
+    @Override
+    public List<StoreWrite> replayBatch(long sequence, WalBatch batch) {
         if (firstSequence == Long.MAX_VALUE) {
             firstSequence = sequence;
             try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
@@ -131,7 +139,7 @@ public final class Recovery implements Replica.Effector {
         return counts;
     }
 
-    private static <T> @Nullable T readMetadata(StoreSnapshot snapshot, ByteString key, Parser<T> parser) {
+    static <T> @Nullable T readMetadata(StoreSnapshot snapshot, ByteString key, Parser<T> parser) {
         ByteString value = snapshot.getValue(Table.METADATA, key);
         return value == null ? null : StoredMessages.parseMessage(parser, value);
     }

@@ -70,6 +70,17 @@ Beyond memory, leveled makes the traffic 11% cheaper and the load at least 13% d
 leaves out most of leveled's compaction, and three replicas pay for each write where one pays for a read. Universal stays, but
 the margin is small, and a deployment that mostly reads cold data might do better with leveled.
 
+[compaction.md](compaction.md) has the same comparison over a hundred flushes, with and without blob files.
+
+## Four times the memory
+
+The first runs of the defined workload had only 3.9 times the memory. The repeat had no memory cgroup of its own, so a script
+evicted the store's files from the page cache every second, and added what `fincore` still found there to the resident size. That is
+harsher than a limit, which would keep the busy blocks: the node kept 64 to 69% of its in-memory figure, against 85% and more before.
+
+My first try, with `--node-memory 2048` and 8.3 GB of data, reached a ratio of only 3.5, because the process was 2.31 GB resident, 7% over its setting.
+With 1400 it was 1.68 GB, 14% over. Both had done a bulk load in the same process. I did not look for the excess.
+
 ## Large commits
 
 A 16 MiB commit delayed a small one on another group by 55 to 80 ms, and once by 195 ms. An earlier run on oversubscribed cores

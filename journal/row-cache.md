@@ -52,3 +52,55 @@ messages that are flagged, moved or deleted once, which no cache can help, and s
 
 Not measured: the hit rate at 40 million groups. By arithmetic, a node with 256 MiB of cache and 6,000 transactions a
 second keeps a row for about 140 s, and an ordinary mailbox is used every 190 s.
+
+## Ranges
+
+### Problem
+
+In a profile of `mail` on one site, scans were 17% of the node and gets 12%. A page of the inbox is only an eighth of the
+transactions, but cost about 65 us on busy vCPUs, and more than half of that was the first `SeekForPrev`: a filter, an index and a
+block in every sorted run that has the group, before any row is returned. I had expected the JNI calls for each row to matter. They
+and the copies were under a tenth of a scan.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Cheaper seeks: unpartitioned filters, 16 KiB filter partitions, interpolation search, smaller blocks with a hash index | At most -17% of a scan (compaction.md) |
+| Cache a scan's result, and drop it when its range is written | Not built. Nine of ten writes change the inbox, and there are 0.6 scans for each write, so by arithmetic about 40% would hit |
+| Cache whole small groups | Not built. It fits the benchmark's two messages and not a real mailbox, and an iterator cannot skip the bodies |
+| **Cache the range that a scan covered, and apply writes to it** | Below |
+
+A range record says "these are all the rows between these bounds", under the same version rule as a row. A scan that begins in one
+reads it, and continues in RocksDB only if it needs more. A get within it, of a present or an absent row, needs no record of its own,
+so the list of a folder also serves the summaries that flags and moves read. A write splices its row into the encoded bytes.
+
+Two parts of the cache had to change for that. Both came from arithmetic, and were not timed alone:
+
+- An update used to append a new copy to the ring. A busy mailbox's 4 KB page would have flushed the whole ring in about 25 s.
+  Records are now updated in place, and get half as much space again when they outgrow it.
+- A full bucket used to drop its oldest record. Without the new copies that is the account row or the page, while rows that are read
+  once stay. Buckets are now in least-recently-used order.
+
+### Results
+
+| Measure | Before | After |
+|---|---|---|
+| `RowStoreBenchmark mail`, us for each applied write, side by side, "after" under a profiler: scans | 11.2 | 3.3 |
+| The same: apply | 14.4 | 16.8 |
+| The same: gets | 8.7 | 9.5 |
+| Twins, `mail` at 25,000 a second on 100,000 groups: workers, four pairs | | -24%, -25%, -21%, -25% |
+| The same: the applying thread | | -2%, +1%, +1%, +6% |
+| The same: the whole node | | -2%, -4%, -1%, -4% |
+| The idle 32-vCPU machine, `mail` at 130,000 a second on 300,000 groups, 50 s, one run each: cores of the workers | 2.40 | 1.70 |
+| The same: transactions per core-second | 12,864 | 14,329 |
+
+Only the first three rows are the range cache by itself. The others compare 8599f8c with 8dbecd3, which also has the faster sort
+and the wider merges of compaction.md; those do not make workers cheaper. Of the last row's 11%, the workers are 7 points and
+compaction 3. The twins gain less because a lightly loaded node spends more on its loop and its network.
+
+I had expected the gets to become cheaper too, and they did not. My untested explanation is that ranges displace rows, and that a miss
+now also searches the bucket's ranges. The hit rate at 40 million groups was not measured. It will be lower, and come from the busy mailboxes.
+
+What is left on the workers, as shares of a node: gets in RocksDB 4.6%, mostly a message's location; the outbox's scans 1.9%,
+which never repeat; first scans of an inbox 1.5%; procedures and evaluation 4%; waking and parking 2%.

@@ -8,7 +8,7 @@ budget. The goals were 15 Âµs for a 1.2 KB transaction, compaction included, 3 Â
 
 ## Method
 
-`RowStoreBenchmark`: 2.5 million transactions (3 GB) on a million groups, 30% of them on the busiest 1%. Each writes
+`RowStoreBenchmark`, as it was until a3f4286: 2.5 million transactions (3 GB) on a million groups, 30% of them on the busiest 1%. Each writes
 four incompressible rows (1,024, 64, 48 and 32 bytes) and a 48-byte header, 256 transactions to a write. The memory
 budget is 256 MiB. Twenty rounds of checked reads run between the writes, so they see the store as compaction leaves it.
 "Apply" is the CPU time of the process until compaction is idle, less reads and data generation; JIT compilation, about

@@ -121,8 +121,8 @@ final class RocksOptions implements AutoCloseable {
 
     /**
      * Writes spread over all groups, so leveled compaction would rewrite a whole level for every few flushes. A merge
-     * takes at least eight runs, and no run that is larger than the newer ones together: that rewrites a third fewer
-     * keys than merges of four, and leaves two or three more runs for a read (journal/row-store.md).
+     * takes at least eight runs, and no run that is larger than the newer ones together: that rewrites a quarter fewer
+     * keys than merges of four, and leaves two or three more runs for a read (journal/compaction.md).
      */
     private ColumnFamilyOptions createUniversalOptions() {
         // The Java binding has no setter for max_read_amp, the number of sorted runs that forces a merge.

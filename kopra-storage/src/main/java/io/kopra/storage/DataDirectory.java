@@ -35,6 +35,9 @@ public final class DataDirectory implements Closeable {
     /** Closing any channel of a file drops the process's POSIX lock on it, so a second open must not get that far. */
     private static final Set<Path> OPEN_PATHS = ConcurrentHashMap.newKeySet();
 
+    /** The garbage collector closes an unreachable channel, which would drop its lock while storage is in use. */
+    private static final Set<FileChannel> LOCKED_CHANNELS = ConcurrentHashMap.newKeySet();
+
     private final Path path;
     private final FileChannel lockChannel;
 
@@ -99,6 +102,7 @@ public final class DataDirectory implements Closeable {
             if (channel.tryLock() == null) {
                 throw new IOException("The data directory " + path + " is in use by another process");
             }
+            LOCKED_CHANNELS.add(channel);
             return new DataDirectory(path, channel);
         } catch (IOException e) {
             if (channel != null) {
@@ -155,6 +159,7 @@ public final class DataDirectory implements Closeable {
     public void close() throws IOException {
         if (lockChannel.isOpen()) {
             lockChannel.close();
+            LOCKED_CHANNELS.remove(lockChannel);
             OPEN_PATHS.remove(path);
         }
     }

@@ -12,7 +12,7 @@ goes on. The aim was to halve that. **It fell by 9, 14 and 15% in three pairs of
 transactions and the memtable are a quarter of a five-minute run, so the number of flushes is the same: `mail-write 250000 2000000 400 460`
 and `mail 150000 1200000 400 460`, with 32 MiB memtables. Three variants ran at a time on 6 vCPUs of a machine whose load average
 was 25 to 55, so only variants that ran together compare, and compaction varies by 15% with where a run ends between large merges.
-Figures are us of CPU for each transaction that the replica applies. The switches are in SWITCHES.
+Figures are us of CPU for each transaction that the replica applies. The switches are in 423dc33.
 
 ## How many runs to merge
 

@@ -47,6 +47,9 @@ cancellation and full-disk handling that RocksDB now provides, and was not built
 **The cost** is two to four more runs for a read. In memory that is within the noise. With almost no cache (below), gets and scans cost
 10% more, and the store 6% more in all. Three replicas pay for a merge and one for a read, and those shares are in both figures.
 
+With this and the range cache, a node with one core and `--node-memory 3072`, offered `mail` at 1.8 times what it served, peaked at
+1,501 MiB resident and passed verification.
+
 ## Leveled or universal, with and without separated values
 
 Each variant ran beside the chosen one, whose own total in that run is in parentheses. "No cache" is `mail 150000 400000 400 32` with 8 MiB

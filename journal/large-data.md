@@ -41,8 +41,25 @@ heap, and the change history 0.6 s to zero its buffer: a first touch of memory i
 | **`ReplayWriter`, and memtables of 128 MiB instead of 256** | 9.5, 4.8, 5.2 | Not alternated; the WAL peaks at 200 MB |
 
 I expected the second thread to halve the replay. It took it from 9.2 to 5.9 s in the profiles, and the store's writes then set
-the pace. Replaying less was the larger gain, and costs about 2% of the CPU per commit. Header reads during replay are still
-serial: the runs wrote to 100,000 groups, and a WAL that touches more of them, on a cold disk, will take longer.
+the pace. Replaying less was the larger gain, and costs about 2% of the CPU per commit. Those runs wrote to only 100,000 groups.
+
+With `mail-write` spread over all of 10 million groups, nearly every replayed commit reads a different header from the device, and three
+crashes took 16.7, 18.3 and 19.4 s. In a wall-clock profile, serial header reads were 10 of the first 12 s of replay. Since b61f52d, `ReplayWindow`
+holds 4 MiB of batches while 16 threads read their headers into the block cache. The replay itself is unchanged.
+
+| Starts from copies of one crashed directory, cold page cache, six shared vCPUs | Seconds to `/ready` |
+|---|---|
+| 8599f8c | 24.9, 21.9 |
+| Just before the prefetch | 20.3 |
+| **With it**, interleaved with those | 13.3, 10.2, 14.1, 9.4, 7.5, 9.6, 10.3 |
+
+That is still over 10 s in four of seven. The replaying thread no longer waits for the disk: half of its time is the second, cached get
+of each header, and a third is parsing, both on a cold JVM. Handing it the prefetched header would save the first, but that header
+is stale if the replay has dropped its shard meanwhile, and I did not build it. The store was written with merges of eight runs
+(compaction.md); how much of the 20 s is due to that was not measured.
+
+A failure of `ProcessKillTest` at this point was an older fault. Its writer drops the `DataDirectory` object, and a garbage collection then
+closed the lock's channel, which a forced collection reproduced. A node always kept its reference. The class now keeps locked channels reachable.
 
 ## What limits `mail` on 10 million cold groups
 

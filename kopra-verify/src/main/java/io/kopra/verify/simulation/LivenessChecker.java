@@ -15,6 +15,7 @@ import io.kopra.api.proto.Scan;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.WalBatch;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -48,8 +49,8 @@ final class LivenessChecker {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final long leaseNanos;
-    private long lastGroupMessageNanos;
-    private String lastGroupMessageGroupId = "";
+    private long lastActivityNanos;
+    private String lastActiveGroupId = "";
 
     LivenessChecker(Testbed testbed) {
         this.testbed = testbed;
@@ -60,11 +61,21 @@ final class LivenessChecker {
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
                 if (!frame.getGroupMessagesList().stream().allMatch(GroupMessage::hasScrub)) {
-                    lastGroupMessageNanos = scheduler.getNowNanos();
-                    lastGroupMessageGroupId = frame.getGroupMessages(0).getGroupId();
+                    recordActivity(frame.getGroupMessages(0).getGroupId());
                 }
             }
+
+            // With one site, a group's messages stay inside its node, and only the WAL shows them.
+            @Override
+            public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
+                records.getGroupRecordsList().forEach(record -> recordActivity(record.getGroupId()));
+            }
         });
+    }
+
+    private void recordActivity(String groupId) {
+        lastActivityNanos = scheduler.getNowNanos();
+        lastActiveGroupId = groupId;
     }
 
     /** Checks that each group commits and serves a current read for a client in one of {@code healthySites}. */
@@ -87,7 +98,7 @@ final class LivenessChecker {
      * does it look at the replicas, because that loads them.
      */
     void checkConvergence(List<String> groupIds) {
-        lastGroupMessageNanos = scheduler.getNowNanos();
+        lastActivityNanos = scheduler.getNowNanos();
         for (int leaseCount = 0; ; leaseCount++) {
             scheduler.runFor(leaseNanos);
             String activity = findActivity();
@@ -184,8 +195,8 @@ final class LivenessChecker {
                 return machine + " suspects a peer or relays to it";
             }
         }
-        boolean isQuiet = scheduler.getNowNanos() - lastGroupMessageNanos >= QUIET_LEASES * leaseNanos;
-        return isQuiet ? null : "nodes still exchange messages about " + lastGroupMessageGroupId;
+        boolean isQuiet = scheduler.getNowNanos() - lastActivityNanos >= QUIET_LEASES * leaseNanos;
+        return isQuiet ? null : "nodes still send messages or log records about " + lastActiveGroupId;
     }
 
     private void checkReplicas(String groupId) {

@@ -112,7 +112,7 @@ seed passes on that commit.
 
 ## The final check
 
-`docs/guarantees.md` has the results that stand. The first attempt, on bff19e9, was not clean.
+This is the second audit's. Its first attempt, on bff19e9, was not clean.
 
 **100,032 simulator seeds from 1,000,001** (131 million operations, 2.15 million faults) had three violations. About 7,000 seeds
 and nine campaigns on the commits before it had had none.
@@ -131,7 +131,7 @@ two sites took one group from each other for 1,600 rounds, in a cluster with no 
 In its trace, the committed placement has the full sites a and b, and the tail makes c the home. `LeaderChoice.canTakeBack` uses
 the tail's placement, so c elects itself; `chooseLeaderSite` uses the committed one, so b does. No call for the group is forwarded in
 the last second, so both have writes of their own, and the write path elects with no back-off. Neither lets the other commit the
-tail. The candidate fix is to use the committed placement in both. It was not tried.
+tail. The candidate fix is to use the committed placement in both. It was fixed later: see [election-contests.md](election-contests.md).
 
 **Forty campaigns of 400 s on bff19e9**: 18 were clean, 19 reported violations and 3 aborted (4.5 million operations, 3,382 faults).
 
@@ -200,3 +200,37 @@ The recorder only appends to lists, and the simulator has no RocksDB. So nothing
 values and the row cache with a model on real nodes that fail. A throwaway program did, beside the recorders: one writer for each
 of 24 groups, in pairs that share a shard and a hash, with keys of 0 to 4,096 bytes and values up to 300 KB, in every form of write,
 and every read at a random site checked against a `TreeMap`.
+It found no difference, in 58,784 writes and 490,541 reads on the separate machines, and in three rolling upgrades from 879dd19.
+
+### The final check of 38c9731
+
+`docs/guarantees.md` has the totals. The build was that of 7619173, which differs only in documents. The runs on real processes
+had no violation at the first attempt, and no node stopped by itself.
+
+**Seed 4008498** reported `convergence`, and the check was wrong. In a cluster of one site, an outbox clean-up committed 4 ms before
+the check and became stable 7 ms after it. The check waits for three quiet lease durations, but it saw only frames, and with one
+site a group's messages never leave the node. Since 0cc2d8a a synced group record also counts as activity. That is stricter, and the
+same run then converges.
+
+**The seeds that once failed** (1050487, 1023236, 1044236, 1097413, 1098216, 1053938, 1020252, 1002344, 3108098, 1486, 6137) pass.
+That shows little: every protocol change gives a seed another run. Their scripted tests are the evidence, and 4fdc9fe still has none.
+
+**Broken builds**, each with seeds 1 to 20 and a three-site campaign of 70 s:
+
+| Broken rule | Failing seeds | Campaign |
+|---|---|---|
+| Local reads at any full replica, without leases | 16, `stale read` | `REAL_TIME_ORDER` 88, `READ_POSITION` 88 |
+| No wait for readers | 13, `commit rule` | **Missed.** Five sites for 220 s: `REAL_TIME_ORDER` 108, `READ_POSITION` 109 |
+| No majority | 19, `commit without majority` | `MAJORITY` 27, `DURABILITY` 4, and seven other kinds |
+| No deduplication | 18, nearly all `exactly once` | `EXACTLY_ONCE` 610, and three other kinds |
+| A stale base is merged | 15, `base position` | `BASE_POSITION` 501, and six other kinds |
+| No high-water mark | 10, `queue exactly once` | `QUEUE` 142 |
+| Writes leave cached ranges stale | None: the simulator has no row cache | `COMMITTED_PREFIX` 518, `NO_CRASH` 2 |
+
+On the separate machines, `MAJORITY` covers only the two partitions into three sides, whose times I added to the histories. A false
+outage of 5 s in a copy of one history gave 100 violations. No build without `fsync` ran there.
+
+Frames and responses are paced only on a busy node, which the default campaign never is. The three campaigns at 4,500 and 6,000
+operations a second, and `bench mail` at 5,500, are above the 1,000 requests a second for each node at which responses are paced. I did
+not count paced frames. One test followed that pacing's redesign: `PacingScenarioTest` now bounds the median gap at half the
+load, where it bounded every gap. That is looser, because a frame now leaves early once 32 messages wait. It checks no promise.

@@ -212,6 +212,11 @@ the check and became stable 7 ms after it. The check waits for three quiet lease
 site a group's messages never leave the node. Since 0cc2d8a a synced group record also counts as activity. That is stricter, and the
 same run then converges.
 
+**Seeds 4,100,001 to 4,200,000** then ran on 0cc2d8a. Three (4131585, 4139265, 4180920) reported `false data loss`, from my own
+correction for seed 1486. A leaving node was readmitted and removed before it had synced its record, so the checker had its member id
+as 0. That is also `NO_MEMBER`, the voter of a site that is joining, so the node seemed to vote. The comparison now excludes that value,
+and the three runs pass. The other seeds were not run again: the change affects no run in which this check did not fail.
+
 **The seeds that once failed** (1050487, 1023236, 1044236, 1097413, 1098216, 1053938, 1020252, 1002344, 3108098, 1486, 6137) pass.
 That shows little: every protocol change gives a seed another run. Their scripted tests are the evidence, and 4fdc9fe still has none.
 

@@ -192,6 +192,7 @@ public final class MachineData {
         return cluster.isRetiring(machine)
                 && (member == null || member.getState() == MemberState.LEAVING)
                 && shardMap.getShardsList().stream()
-                        .noneMatch(shard -> ShardRecords.getVoterId(shard, machine.getSite()) == getMemberId());
+                        .map(shard -> ShardRecords.getVoterId(shard, machine.getSite()))
+                        .noneMatch(voterId -> voterId != ShardRecords.NO_MEMBER && voterId == getMemberId());
     }
 }

@@ -32,6 +32,22 @@ in the peak runs. Figures are commits per core-second.
 - Kopra with 12,000 clients fell to 24,311 commits a second with a p99 of 4.5 s, in a step with 0.56 cores of steal time.
   With five full replicas it slowed from run to run; the cause was not profiled.
 
+## The second series
+
+etcd and then Kopra (38c9731, default settings, so every branch compiled) ran within 12 minutes on another 32-vCPU machine. A build
+used two of etcd's cores during its warm-up and latency steps. Steal time was at most 0.14 cores in the peak runs, and up to 0.9 in etcd's
+sweep. MongoDB and Cassandra were not run again.
+
+| Store | Peak runs | Sweep, by client count | First series |
+|---|---|---|---|
+| etcd, `GOGC=1000` | 954, 1,016, 1,059 | 767, 1,157, 733, 1,131 | 1,496 |
+| Kopra | 3,294, 3,070, 3,143 | 1,728, 2,425, 2,754 | 3,663 |
+
+The ratio rose from 2.4 to 3.1 because etcd fell further than Kopra did, so **this shows no gain in Kopra**. Its figure fell by 14%,
+and its sweep by more: 13,000 commits a second with 4,000 clients, a p99 over 2 s, and actions that gave up on conflicts. Its light-load
+p50 was 119 to 180 ms against 115 to 175. A slower machine and the default compiler options (6 to 8%) would explain part of that. A
+regression for clients away from their group's home is not ruled out: 8899ddb was not run beside it, and the run was not profiled.
+
 ## What the driver hides
 
 It chooses the client's site independently of the mailbox. A store with one leader does not care, but Kopra forwards four

@@ -248,6 +248,9 @@ frame pacing that added 3 ms to a write and was later reduced, so even the secon
 - **Entries, not groups, set the cost.** These groups lack 1.6 entries each. After ten minutes on 2 million groups they lack 3.8, which the
   pacer charges as 60% more.
 
+The ten-minute cut at 38c9731 (docs/outages.md) bore that out. The returning site learned 8.4 million entries in 84 s, 100,000 a
+second, for 1.47 million fetches, with its first node's loop at 0.61 of a core and 27 pauses of 25 ms on average in the first minute.
+
 Not tried: applying learned entries outside the event loop, which would need a WAL record that the loop does not decode.
 
 ## Half-accepted positions

@@ -48,6 +48,9 @@ and its sweep by more: 13,000 commits a second with 4,000 clients, a p99 over 2 
 p50 was 119 to 180 ms against 115 to 175. A slower machine and the default compiler options (6 to 8%) would explain part of that. A
 regression for clients away from their group's home is not ruled out: 8899ddb was not run beside it, and the run was not profiled.
 
+Against that, the same commit with a trained cache gave 4,329 on a third machine, with 8,000 clients: 40,081 commits a second, a p99 of
+0.5 s and no action that gave up. So the machine is the likelier cause.
+
 ## What the driver hides
 
 It chooses the client's site independently of the mailbox. A store with one leader does not care, but Kopra forwards four

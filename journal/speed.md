@@ -168,3 +168,19 @@ The targets of 6,000 and 15,000 are missed; docs/performance.md has the figures.
   loop passes about 0.7 core, with half of the machine idle, and higher rates are what amortize the cost of an iteration. More nodes in
   a site lift the rate, and lower the efficiency.
 - A hand-written codec could save perhaps half of protobuf's 9%. It would be plumbing that a library already does.
+
+## The long runs at 38c9731
+
+One run each, with a trained cache. They are not alternated with bff19e9, so they do not divide the gain among the changes;
+row-cache.md, compaction.md, retirement.md, several-loops.md, cold-start.md and scale.md have those. Threads are in percent of a core, over all nodes.
+
+| Run | Per core-second, in budget | At bff19e9 | Loop, I/O, WAL, apply, workers, RocksDB |
+|---|---|---|---|
+| `mail`, 130,000 a second | 13,306, 99.79% | 11,219, 98.97% | 294, 157, 47, 106, 247, 106 |
+| `mail-write`, 27,000 a second | 4,442, 97.85% | 4,107, 99.81% | 194, 127, 43, 97, 3, 129 |
+
+- Seven of `mail-write`'s ten intervals were over 98.7%, and one was 86%. The host stole time in that run; I did not show that this was the cause.
+- With site c dark at 104,000 a second, 72.5% were in budget, against 83.6% in a longer cut at bff19e9, where 1,307 calls failed; now none did.
+  The successor's loop was at 0.93 of a core, and is the limit.
+- Light-load `mail` writes took Q + 4.2 ms just after that outage, and Q + 2.0 on a new cluster earlier. Not traced.
+- Not run: 300,000 a second on this commit, and witness skipping by itself.

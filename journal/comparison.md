@@ -49,7 +49,8 @@ p50 was 119 to 180 ms against 115 to 175. A slower machine and the default compi
 regression for clients away from their group's home is not ruled out: 8899ddb was not run beside it, and the run was not profiled.
 
 Against that, the same commit with a trained cache gave 4,329 on a third machine, with 8,000 clients: 40,081 commits a second, a p99 of
-0.5 s and no action that gave up. So the machine is the likelier cause.
+0.5 s and no action that gave up. So the machine is the likelier cause. etcd gave 1,291, 1,203 and 1,380 that day on a fourth machine of that kind,
+which would be 3.4 times; the two did not share a machine.
 
 ## What the driver hides
 

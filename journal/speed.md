@@ -62,6 +62,13 @@ It removes two fifths of the entry bytes, WAL records and header writes. It cost
 hidden by the fourth-nearest site (which was inside the budget only for homes c and e); a witness's position stays behind for
 good; and a watch at a witness site is forwarded.
 
+By itself, at ede361e against a variant that never skips (not on main), alternating for 8 s each, `mail-write` at 27,000 a second:
+
+| Entries go to | Commits per core-second | In budget | KB of frames, of WAL for each commit |
+|---|---|---|---|
+| The nearest majority | 4,145, 4,838, 4,622 | 98.1 to 99.0% | 2.8, 4.0 |
+| All five voters | 3,321, 3,553, 3,896 | 97.4 to 99.0% | 5.7, 6.8 |
+
 My first idea was to report the skipped witnesses as holding the entry. That would also have covered earlier accepts in the
 change list, including one that removed such a site as a reader and that it had missed: a stale read. Each accept carries
 its own list of skipped sites instead.
@@ -131,8 +138,8 @@ second, one run each:
 | Every branch, nodes only | 4 | 2 | 1.1 cores |
 | Every branch, nodes and generator | 2 | 4 | 0.7 cores |
 
-It costs 8% of all CPU and 14% of the event loop, all the time, so it is not the default. A cluster whose machines have no
-idle core to compile on can set it in `KOPRA_JAVA_OPTIONS`.
+It costs 8% of all CPU and 14% of the event loop, all the time, so it was not the default at first. It now is, unless the node has a
+trained cache ([cold-start.md](cold-start.md)).
 
 ## Where the time goes
 
@@ -183,4 +190,4 @@ row-cache.md, compaction.md, retirement.md, several-loops.md, cold-start.md and 
 - With site c dark at 104,000 a second, 72.5% were in budget, against 83.6% in a longer cut at bff19e9, where 1,307 calls failed; now none did.
   The successor's loop was at 0.93 of a core, and is the limit.
 - Light-load `mail` writes took Q + 4.2 ms just after that outage, and Q + 2.0 on a new cluster earlier. Not traced.
-- Not run: 300,000 a second on this commit, and witness skipping by itself.
+- Not run: 300,000 a second on this commit, and an alternation with 879dd19.

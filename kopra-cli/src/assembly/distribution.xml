@@ -1,6 +1,12 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>distribution</id>
+  <files>
+    <file>
+      <source>src/main/resources/io/kopra/cli/cluster/jvm.properties</source>
+      <outputDirectory>bin</outputDirectory>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>src/main/scripts</directory>

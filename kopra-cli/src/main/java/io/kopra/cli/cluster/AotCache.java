@@ -23,6 +23,9 @@ public enum AotCache {
     /** The launcher sets it to the start of a path, which identifies the JDK and the jars. */
     static final String PREFIX_PROPERTY = "kopra.cachePrefix";
 
+    /** The training run has compressed oops, and the JVM turns them off a little below 32 GiB of heap. */
+    private static final long MAX_HEAP_BYTES = 31L << 30;
+
     private final String fileSuffix;
 
     AotCache(String fileSuffix) {
@@ -51,6 +54,12 @@ public enum AotCache {
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    /** Returns whether a JVM with {@code options} would accept a cache. */
+    static boolean isUsableWith(List<String> options) {
+        return options.stream().noneMatch(JvmOptions.CACHE_CONFLICT.asPredicate())
+                && JvmOptions.findMaxHeapBytes(options).orElse(0L) <= MAX_HEAP_BYTES;
     }
 
     Optional<Path> findFile() {

@@ -32,8 +32,8 @@ public final class CommandTraining {
         ClusterOptions options = new ClusterOptions();
         options.siteCount = 1;
         options.nodeMemoryMib = 512;
-        List<String> javaOptions = new ArrayList<>(NodeJvm.LIBRARY_OPTIONS);
-        javaOptions.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+        List<String> javaOptions = new ArrayList<>(JvmOptions.LIBRARY);
+        javaOptions.addAll(JvmOptions.SHORT_RUN);
         javaOptions.addAll(recordingOptions);
         Path logFile = directory.resolve("commands.log");
         try (OwnedCluster owner = OwnedCluster.startCluster(directory.resolve("cluster"), options)) {

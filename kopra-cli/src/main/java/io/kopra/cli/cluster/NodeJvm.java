@@ -13,14 +13,7 @@ import java.util.regex.Pattern;
  * @param processorCount sizes the thread pools; it does not limit CPU time
  */
 public record NodeJvm(long memoryBytes, int processorCount) {
-    /** Every Kopra JVM needs these, for Netty, RocksDB and Protobuf. */
-    static final List<String> LIBRARY_OPTIONS =
-            List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow");
-
     private static final String OPTIONS_VARIABLE = "KOPRA_JAVA_OPTIONS";
-
-    /** The JVM refuses an AOT cache beside other options for class data, and cannot use one with ZGC. */
-    private static final Pattern CACHE_CONFLICT = Pattern.compile("AOT|Xshare|Archive|UseZGC");
 
     private static final long MIB = 1 << 20;
     private static final long MIN_HEAP_BYTES = 192 * MIB;
@@ -60,7 +53,7 @@ public record NodeJvm(long memoryBytes, int processorCount) {
         long initialHeapBytes = Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES);
         boolean isHeapSmall = heapBytes < MIN_CONCURRENT_HEAP_BYTES;
 
-        List<String> options = new ArrayList<>(LIBRARY_OPTIONS);
+        List<String> options = new ArrayList<>(JvmOptions.LIBRARY);
         options.add("-XX:ActiveProcessorCount=" + processorCount);
         options.add("-XX:+ExitOnOutOfMemoryError");
         options.add("-XX:+UseCompactObjectHeaders");
@@ -92,9 +85,9 @@ public record NodeJvm(long memoryBytes, int processorCount) {
         }
         return AotCache.NODES
                 .findFile()
-                .filter(_ -> overrides.stream().noneMatch(CACHE_CONFLICT.asPredicate()))
+                .filter(_ -> AotCache.isUsableWith(overrides))
                 .map(file -> List.of("-XX:AOTCache=" + file))
-                .orElse(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+                .orElse(JvmOptions.EVERY_BRANCH);
     }
 
     /** journal/speed.md compares the collectors. */

@@ -43,7 +43,7 @@ record ProxyProcess(ClusterDirectory directory) {
                         state.conditions().createLinks()));
         ManagedProcess process = getProcess();
         if (!process.isAlive()) {
-            List<String> options = new ArrayList<>(NodeJvm.LIBRARY_OPTIONS);
+            List<String> options = new ArrayList<>(JvmOptions.LIBRARY);
             options.addAll(JAVA_OPTIONS);
             process.startProcess(ManagedProcess.createJavaCommand(
                     options, ProxyMain.class, files.directory().toString()));

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeJvmTest {
     private static final String EVERY_BRANCH_OPTION = "-XX:PerMethodTrapLimit=0";
@@ -39,6 +41,25 @@ class NodeJvmTest {
         assertThat(jvm.createOptions(List.of("-XX:+UseZGC")))
                 .contains(EVERY_BRANCH_OPTION)
                 .doesNotContain(cacheOption);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-Xmx31g, true",
+        "-Xmx40g -Xmx8192m, true",
+        "-Xmx32g, false",
+        "-Xmx8g -Xmx32760M, false",
+        "-XX:MaxHeapSize=1t, false",
+        "-Xmx34359738368, false",
+        "-XX:-UseCompressedOops, false"
+    })
+    void usesTheCacheOnlyWithCompressedOops(String overrides, boolean isCacheExpected) throws IOException {
+        Files.createFile(cacheFile);
+
+        List<String> options = jvm.createOptions(List.of(overrides.split(" ")));
+
+        assertThat(options.contains("-XX:AOTCache=" + cacheFile)).isEqualTo(isCacheExpected);
+        assertThat(options.contains(EVERY_BRANCH_OPTION)).isEqualTo(!isCacheExpected);
     }
 
     @Test

@@ -25,7 +25,7 @@ final class TestClusters {
     }
 
     static Process startJava(Class<?> mainClass, String... arguments) throws IOException {
-        List<String> options = new ArrayList<>(NodeJvm.LIBRARY_OPTIONS);
+        List<String> options = new ArrayList<>(JvmOptions.LIBRARY);
         options.add("-XX:TieredStopAtLevel=1");
         return new ProcessBuilder(ManagedProcess.createJavaCommand(options, mainClass, arguments))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)

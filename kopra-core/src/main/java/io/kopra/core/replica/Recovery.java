@@ -29,17 +29,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     private final Storage storage;
-    private final HeaderPrefetcher headerPrefetcher;
+
+    /** Null if the store has never been flushed, and so has no header on the disk. */
+    private final @Nullable HeaderPrefetcher headerPrefetcher;
+
     private final Map<String, Replica> dirtyReplicas = new LinkedHashMap<>();
     private final ArrayDeque<RecoveredState.LoggedAccept> unsettledAccepts = new ArrayDeque<>();
-    private final Map<Integer, Long> dropSequences = new HashMap<>();
+    private final Map<Integer, Long> dropSequences;
     private @Nullable NodeRecord nodeRecord;
     private List<StoreWrite> writes = new ArrayList<>();
     private long firstSequence = Long.MAX_VALUE;
 
     private Recovery(Storage storage) {
         this.storage = storage;
-        headerPrefetcher = new HeaderPrefetcher(storage);
+        try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+            nodeRecord = readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser());
+            dropSequences = StoreKeys.readShardValues(snapshot, StoreKeys.DROP_SEQUENCES);
+        }
+        headerPrefetcher = nodeRecord == null ? null : new HeaderPrefetcher(storage, nodeRecord.getShardCount());
     }
 
     /** Blocks until the WAL is replayed. */
@@ -60,17 +67,14 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
 
     @Override
     public void prefetchBatch(WalBatch batch) {
-        headerPrefetcher.readHeaders(batch);
+        if (headerPrefetcher != null) {
+            headerPrefetcher.readHeaders(batch);
+        }
     }
 
     @Override
     public List<StoreWrite> replayBatch(long sequence, WalBatch batch) {
-        if (firstSequence == Long.MAX_VALUE) {
-            firstSequence = sequence;
-            try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
-                dropSequences.putAll(StoreKeys.readShardValues(snapshot, StoreKeys.DROP_SEQUENCES));
-            }
-        }
+        firstSequence = Math.min(firstSequence, sequence);
         writes = new ArrayList<>();
         if (batch.hasNodeRecord()) {
             nodeRecord = batch.getNodeRecord();
@@ -104,11 +108,9 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         }
         Replica replica = dirtyReplicas.get(groupId);
         if (replica == null) {
-            if (nodeRecord == null) {
-                nodeRecord = Objects.requireNonNull(readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()));
-            }
-            int shard = Shards.computeShard(groupId, nodeRecord.getShardCount());
-            replica = ReplicaCodec.loadReplica(snapshot, groupId, shard, nodeRecord.getSite());
+            NodeRecord node = Objects.requireNonNull(nodeRecord);
+            int shard = Shards.computeShard(groupId, node.getShardCount());
+            replica = ReplicaCodec.loadReplica(snapshot, groupId, shard, node.getSite());
             if (replica.lastSequence >= sequence || isDroppedInStore(shard, sequence)) {
                 return;
             }
@@ -139,7 +141,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         return counts;
     }
 
-    static <T> @Nullable T readMetadata(StoreSnapshot snapshot, ByteString key, Parser<T> parser) {
+    private static <T> @Nullable T readMetadata(StoreSnapshot snapshot, ByteString key, Parser<T> parser) {
         ByteString value = snapshot.getValue(Table.METADATA, key);
         return value == null ? null : StoredMessages.parseMessage(parser, value);
     }

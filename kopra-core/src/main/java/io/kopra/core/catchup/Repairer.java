@@ -10,6 +10,7 @@ import io.kopra.core.paxos.Replicator;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.Mark;
+import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.SiteSets;
@@ -74,10 +75,16 @@ public final class Repairer {
 
     /**
      * Marks the full replicas that lag behind this one, after a call has found no site to lead. One of them may have passed
-     * the call on only because it missed the placement, and nobody lists that to it while the leader is down.
+     * the call on only because it missed the placement, and nobody lists that to it while the leader is down. It sends
+     * at most one query in each retry interval.
      */
     public void markLaggingReplicas(Replica replica) {
-        retention.queryApplied(replica);
+        Activity activity = replica.getActivity();
+        if (context.getNowNanos() >= activity.nextLagQueryNanos) {
+            activity.nextLagQueryNanos =
+                    context.getNowNanos() + context.getIntervals().getRetryNanos();
+            retention.queryApplied(replica);
+        }
     }
 
     /** Finds a leader for a group with undelivered messages. Waiting is not enough: each voter may expect another. */

@@ -22,6 +22,9 @@ public final class Activity {
     /** The earliest time of the next request for missing entries. */
     public long nextFetchNanos;
 
+    /** The earliest time of the next query that marks lagging replicas. */
+    public long nextLagQueryNanos;
+
     /** The earliest time of the next election that a repair starts. */
     public long nextElectionNanos;
 

@@ -160,6 +160,32 @@ class CommitScenarioTest {
     }
 
     @Test
+    void burstOfCallsThatNoSiteCanLeadSendsOneQuery() {
+        String groupId = "unknown-to-b";
+        Runnable heal = script.isolateSites(B, E);
+        script.runFor(LEASE_NANOS);
+        script.createGroups(List.of(groupId));
+        script.isolateSites(A, C);
+        script.dropMessages(sent -> sent.message().hasAppliedQuery());
+        script.runFor(2 * LEASE_NANOS);
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.sentMessages.clear();
+
+        List<PendingResponse> writes = IntStream.range(0, 50)
+                .mapToObj(_ -> script.submit(B, script.createWrite(groupId)))
+                .toList();
+        script.runFor(LEASE_NANOS / 4);
+
+        assertThat(writes).allMatch(write -> write.awaitResponse().getError().getCode() == ErrorCode.UNAVAILABLE);
+        assertThat(script.sentMessages)
+                .filteredOn(sent -> sent.receiverSite() == B && sent.message().hasAppliedQuery())
+                .extracting(ScriptedCluster.SentMessage::senderSite)
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void refusesWritesWithoutMajorityAndNeverAppliesThem() {
         Runnable heal = script.isolateSites(A, B);
         script.runFor(LEASE_NANOS);

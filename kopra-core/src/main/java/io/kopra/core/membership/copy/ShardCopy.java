@@ -157,7 +157,7 @@ final class ShardCopy {
     private void comparePageIfListed(boolean isOverdue) {
         Shard record = getRecord();
         List<Integer> unansweredIds = listUnansweredSources();
-        boolean canGiveUpRows = canGiveUpRows();
+        boolean canGiveUpRows = canGiveUpRows(unansweredIds);
         if (SiteSets.countSites(completeSites) < ShardRecords.getMajority(record) && !canGiveUpRows) {
             return;
         }
@@ -180,10 +180,10 @@ final class ShardCopy {
      * Returns whether this node may decide that a group's rows are lost. Replicas would differ if two joining members
      * decided differently, so one at a time does, and only on listings from every member that may hold data.
      */
-    private boolean canGiveUpRows() {
+    private boolean canGiveUpRows(List<Integer> unansweredIds) {
         int ownId = context.topology().getMemberId();
         return recoveryEpoch != 0
-                && listUnansweredSources().isEmpty()
+                && unansweredIds.isEmpty()
                 && ShardRecords.streamJoinerIds(getRecord()).allMatch(memberId -> memberId >= ownId);
     }
 
@@ -195,7 +195,8 @@ final class ShardCopy {
             attemptCount = 0;
             requestChunk(PullGroups.newBuilder().addAllGroups(next.groups()));
         } else if (next != null || !current.canFinish()) {
-            earlierStablePositions = canGiveUpRows() ? current.collectStablePositions() : Map.of();
+            earlierStablePositions =
+                    canGiveUpRows(listUnansweredSources()) ? current.collectStablePositions() : Map.of();
             restartPage();
         } else {
             current.finishGroups(copier.getChangeLog());

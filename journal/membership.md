@@ -124,7 +124,8 @@ rows away. That copy did not wait for a joining member that was down, which the 
 
 My first version asked at each comparison whether a listing's source held its site's votes. If the site had moved to another member
 meanwhile, the listing stopped counting and the site was never asked again, so an ordinary join hung: four of the next 100,000 seeds,
-and none of my 4,000. It is now decided when the listing arrives.
+and none of my 4,000. It is now decided when the listing arrives. Its scripted test in `MembershipScenarioTest` came later: a second
+site loses its disk after it has answered, and the join never ends if listings are counted at each comparison.
 
 **A committed map that nobody read** (seed 1020252). A node committed a map, acknowledged the command, and lost power before it had
 saved or sent it. Nothing reads the system group in a quiet cluster. A restarted node now reads it once.

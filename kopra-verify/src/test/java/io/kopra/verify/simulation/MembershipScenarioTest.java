@@ -143,6 +143,29 @@ class MembershipScenarioTest {
     }
 
     @Test
+    void listingStillCountsTowardACopysMajorityAfterItsSiteHasChangedItsMember() {
+        Runnable deliverMajorityListings = dropCopyReplies(C, List.of(A, B));
+        dropCopyReplies(C, List.of(D));
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runUntil(() -> isJoining(0));
+        script.runFor(LEASE_NANOS);
+
+        // C has the listings of E alone. E then loses its disk, and its next member never answers C.
+        dropCopyReplies(C, List.of(E));
+        int listedMemberId = script.getMachine(E).getData().getMemberId();
+        script.getMachine(E).getData().wipeDisks().run();
+        script.runUntil(() -> script.cluster.getMembership().getLatestMap().getShardsList().stream()
+                .allMatch(shard -> shard.getMemberIds(E) != listedMemberId));
+        script.runFor(LEASE_NANOS);
+        assertThat(script.getCounter(C, "copied_shards")).isZero();
+        deliverMajorityListings.run();
+
+        script.awaitSettledMembers();
+        assertThat(script.getCounter(C, "copied_shards")).isEqualTo(4);
+        script.auditCluster();
+    }
+
+    @Test
     void newMemberWaitsOneLeaseDurationAfterItsCopy() {
         script.getMachine(C).getData().wipeDisks().run();
         script.runUntil(() -> script.getCounter(C, "copied_groups") > 0);
@@ -258,6 +281,17 @@ class MembershipScenarioTest {
                 .isEqualTo(List.of(ClusterSettings.Topology.formatSiteName(site)));
         assertThat(script.getCounter(site, "installed_snapshots")).isEqualTo(1);
         script.auditCluster();
+    }
+
+    private Runnable dropCopyReplies(int receiverSite, List<Integer> senderSites) {
+        return script.addRule(transmission -> {
+            if (transmission.getReceiver().getSite() == receiverSite
+                    && senderSites.contains(transmission.getSender().getSite())
+                    && transmission.getFrame().getNodeMessagesList().stream()
+                            .anyMatch(message -> message.getMembership().hasCopyReply())) {
+                transmission.dropNodeMessages(NodeMessage.KindCase.MEMBERSHIP);
+            }
+        });
     }
 
     private boolean isJoining(int shard) {

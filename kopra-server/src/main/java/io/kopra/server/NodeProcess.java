@@ -25,10 +25,14 @@ public final class NodeProcess {
         LogFormatter.installHandler(config.nodeName());
         // Netty's default records a stack trace for one buffer in 128, which took 4% of the I/O thread's time.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        ThreadPinner pinner = new ThreadPinner(config.pinnedCpus());
         NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
         LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());
+        if (!config.pinnedCpus().isEmpty()) {
+            Thread.ofPlatform().name("kopra-pinner").daemon().start(pinner::assignCpusRepeatedly);
+        }
         server.awaitTermination();
     }
 

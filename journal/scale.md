@@ -161,6 +161,86 @@ on the one quiet machine, at 4,000 a second. The remaining factor is in the mach
 the cost of a transaction ([speed.md](speed.md)). Fewer clients for each node would help too: over two fifths of the packets above were the
 generators'.
 
+## One-core servers
+
+The 250 machines kept 89% in budget at only 40 transactions a second each. Writes are a fifth of `mail`, so plateaus at 80 to 88%
+are what appears when most writes miss and the reads pass. There was no machine time to repeat the run, so this looks for the cause on five.
+
+### Method
+
+Two clusters of five one-core servers ran side by side with different options, under one two-core generator that used only C1.
+Build 4527150, G1, a 250 Hz kernel. Every cold run had new processes and empty disks, and 10 s of warm-up after its load. CPU time and
+run-queue wait come from each thread's `schedstat` once a second, in percent of the core and as the mean of five servers.
+
+### The compiler takes the core from the event loop
+
+The first run with the defaults, at 40 a second for each server on 5,000 groups:
+
+| Measured seconds | In budget | Machine | C2 | Loop: CPU, wait | I/O thread: CPU, wait |
+|---|---|---|---|---|---|
+| 0 to 15 | 97.2% | 56 | 29 | 5.7, 9.3 | 6.5, 11.3 |
+| 15 to 30 | 99.6% | 36 | 11 | 4.9, 6.6 | 4.9, 6.6 |
+| 135 to 150 | 99.6% | 26 | 4 | 3.7, 4.2 | 4.3, 4.2 |
+
+In the second run one machine had 6% of steal time and needed about half as much CPU again as the others. Its cluster kept 99.1% in the
+seconds when the compilers took under 2%, 94.9% when they took 20 to 40%, and 90.2% above that. Writes miss first: the worst cold run
+at this rate had 64.6% of them in budget, and 98.5% of the home reads. All nodes get the same traffic, so I infer that they reach a compile
+threshold together, which would make plateaus and not an even loss.
+
+| Option, 150 s on 5,000 groups | In budget | First 15 s | Load, s | Loop and I/O thread, CPU |
+|---|---|---|---|---|
+| Defaults, on each set of machines | 99.46, 98.07% | 97.2, 91.8% | 11.6, 16.9 | 9.1, 10.6 |
+| Build d4cacb9, as on the 250 | 99.56% | 98.2% | 11.2 | 9.3 |
+| `create-cache --nodes` | 99.62% | 97.5% | 12.4 | 8.1 |
+| Compilers at nice 19 | 99.48% | 99.4% | 23.3 | 9.5 |
+| C1 only | 99.58% | 99.9% | 8.2 | 13.4 |
+
+These are single runs, and the machines differ by more than the options do. C1 alone has no bad start, but costs a quarter to a half more
+for good, and had collections of up to 140 ms on the nodes within seconds of each other. The cache does not remove the
+first burst of C2. In two more cold pairs on 1,000 groups, it cut the loop's CPU from 6.1 and 6.0 to 3.8 and 4.1, and the compilers' from 21 and 19 to 14 and 16.
+It was created on another machine, and is valid wherever the JDK and the jars have the same paths and times.
+
+### A lower priority for the compilers: not kept
+
+`-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=19`; the second option does nothing without the first. Cold, 45 s on 1,000 groups, with the
+two sets of machines swapped after each pair:
+
+| Rate for each server | Measure | Defaults | Nice 19 |
+|---|---|---|---|
+| 40 | In budget | 92.5, 96.1, 97.0, 96.8% | 98.5, 98.6, 99.2, 99.0% |
+| 40 | Loop's wait | 11.0, 9.5, 9.5, 8.6 | 6.2, 6.3, 5.9, 6.2 |
+| 200 | In budget in the first pair, with 11% of steal time | 72.0%, none failed | 60.1%, 6,364 of about 45,000 failed |
+| 200 | Compilers' CPU on the node where it was lowest | 29, 27 | 1.3, 1.5 |
+
+The pairs at 40 establish the cause, since only the compilers' priority differs. But **a saturated node then never warms up**: its cold code
+uses the whole core, so nothing is compiled, so it stays saturated. One node's loop took 30% against its peers' 12 to 20%, and its site had no
+transaction in budget. A node that restarts under load is in just that state, and a few points in its first minute at light load are not worth it.
+
+Nice 5 may be a compromise. In one pair at 200 its compilers got at least 22%, as with the defaults, and in one at 40 the loop waited 7.7 against 10.1.
+That is too little to change a default. Also not tried: lowering only C2, which no JVM option does, and [less inlining](cold-start.md).
+
+Two mistakes in the procedure:
+
+- The generator's files of the last five pairs were not collected before the machines were released. So the second pair at 200, nice 5 and the
+  two short pairs of the cache have only the servers' figures.
+- The nice 19 run at 200 failed its verification. The next run's script had replaced the cluster with an empty one at the same addresses, when
+  861 of 1,000 groups were verified. The first violations that it lists are groups with no changes at all, which is what that cluster held.
+
+### What else was suspected
+
+| Suspect | Measurement | Verdict |
+|---|---|---|
+| Many minutes in the interpreter | The loop's CPU fell only from 5.7 to 3.7 in 150 s, and 99% returned 45 to 90 s after the start | Wrong guess. The compiler's bursts hurt, and slow code hardly does |
+| The trap limits of 0 | d4cacb9 has none, and missed on the 250. Here C2 took 6.8 without them, and 8.0 and 9.2 with them | Not the cause |
+| G1 on one core | No safepoint in any measured time of a cold run with the defaults. The first young collections came after about four minutes, and took 125 to 162 ms | Under 0.1% of a node's time. The serial collector was not tried |
+| New connections: a queued message goes to any node of the site, so each of the 250 starts with about 0.8 TLS handshakes a second | The generator opened that many to each node in alternate periods of 15 s. Each cost the I/O thread 10 ms. 99.1, 99.4 and 99.9% with them; 99.8, 99.3 and 100% without | Small. The dialing side was not imitated |
+| Heartbeats | A node has four peers at either size | Included in all figures above |
+| The generator, whose requests each need a packet at 40 a second for each connection | Its machine took 0.45 cores at 400 a second and 1.35 at 2,000, with C1 | Open. That extrapolates to 6 cores at 10,000, and it polls 250 nodes at once every second |
+
+So the miss of the 250 has the signature of cold compilers, but five servers at its rate fell to 90% only for 15 s at a time, and the rest of the gap is not
+explained. Slow machines widen it, and 250 have more of them. A repetition should warm up for three minutes, use the cache, give the generators
+at least 16 cores, and record their CPU and steal time.
+
 ## What limits the other runs
 
 | Run | Cause |
@@ -171,7 +251,7 @@ generators'.
 | 300,000 on two-core servers | The machines are saturated, and so were the four generators. A second run, on 5 million groups with 48b333e, gave 37% |
 | 75,000 on 50 two-core servers | 98.5% in most seconds, but 84% in all, with two stalls of 3 s. One generator ran the whole rate on one thread; the stalls were not traced |
 | 1,000 and 100 processes | Every process compiles the same code, so the machines stay saturated for minutes. The first call of a procedure then ran past its 1 s limit, which ended three loads of the 1,000 and one of the 100 |
-| 250 machines | Seconds at 99% alternate with plateaus at 80 to 88%. Not profiled |
+| 250 machines | Seconds at 99% alternate with plateaus at 80 to 88%. Not profiled at that size; [five such servers](#one-core-servers) point to the JIT compiler |
 
 ## Builds
 
@@ -180,6 +260,7 @@ generators'.
 | 40 million groups, the cut; 5, 10 and 25 servers | 56c7147, with the longer batch interval in the client, except in the first of each pair of runs at 5 and 10 |
 | 50 two-core servers on 5 million groups, the power losses, 1,000 processes | 48b333e |
 | `mail-write`, 250 machines, 100 processes | d4cacb9 |
+| Five one-core servers | 4527150 |
 | Old against new on 25 servers | 879dd19; 9421d41 with the experiment's switch at its defaults, before the limit of 32 messages |
 
 The eight-core generators used ZGC, except while loading. The 1,000 processes had `-Xmx400m` and the serial collector, and

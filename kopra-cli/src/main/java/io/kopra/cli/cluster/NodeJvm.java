@@ -97,6 +97,8 @@ public record NodeJvm(long memoryBytes, int processorCount) {
         }
         // What survives a collection is the work in flight, so a smaller young generation only copies it more often.
         List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages"));
+        // What survives two collections lives long, and each further copy of it would double the pause.
+        options.add("-XX:MaxTenuringThreshold=2");
         if (!isHeapOverridden) {
             options.add("-Xmn%dm".formatted(Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES) * 2 / 5 / MIB));
         }

@@ -16,7 +16,7 @@ public interface Storage {
         List<StoreWrite> replayBatch(long sequence, WalBatch records);
 
         /**
-         * Reads what {@link #replayBatch} will read for {@code records}, so that it is cached by then. It may run on any
+         * Reads what {@link #replayBatch} will read for {@code records}, so that the replay need not wait. It may run on any
          * thread, concurrently with itself and with the replay of earlier batches, and must not affect their results.
          */
         default void prefetchBatch(WalBatch records) {}

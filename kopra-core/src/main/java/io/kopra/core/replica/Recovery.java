@@ -16,6 +16,7 @@ import io.kopra.core.proto.WalBatch;
 import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,11 +32,15 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     private final Storage storage;
 
     /** Null if the store has never been flushed, and so has no header on the disk. */
-    private final @Nullable HeaderPrefetcher headerPrefetcher;
+    private final @Nullable ReplicaPrefetcher prefetcher;
 
     private final Map<String, Replica> dirtyReplicas = new LinkedHashMap<>();
     private final ArrayDeque<RecoveredState.LoggedAccept> unsettledAccepts = new ArrayDeque<>();
     private final Map<Integer, Long> dropSequences;
+
+    /** The shards that the replay has deleted. That is its only change to stored replicas, and outdates prefetched ones. */
+    private final BitSet droppedShards = new BitSet();
+
     private @Nullable NodeRecord nodeRecord;
     private List<StoreWrite> writes = new ArrayList<>();
     private long firstSequence = Long.MAX_VALUE;
@@ -46,7 +51,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
             nodeRecord = readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser());
             dropSequences = StoreKeys.readShardValues(snapshot, StoreKeys.DROP_SEQUENCES);
         }
-        headerPrefetcher = nodeRecord == null ? null : new HeaderPrefetcher(storage, nodeRecord.getShardCount());
+        prefetcher = nodeRecord == null ? null : new ReplicaPrefetcher(storage, nodeRecord);
     }
 
     /** Blocks until the WAL is replayed. */
@@ -67,8 +72,8 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
 
     @Override
     public void prefetchBatch(WalBatch batch) {
-        if (headerPrefetcher != null) {
-            headerPrefetcher.readHeaders(batch);
+        if (prefetcher != null) {
+            prefetcher.loadReplicas(batch);
         }
     }
 
@@ -90,6 +95,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
             if (!isDroppedInStore(shard, sequence)) {
                 dirtyReplicas.values().removeIf(replica -> replica.getShard() == shard);
                 ReplicaCodec.deleteShard(shard, sequence, writes);
+                droppedShards.set(shard);
             }
         }
         while (!unsettledAccepts.isEmpty() && unsettledAccepts.element().sequence() <= batch.getSettledSequence()) {
@@ -108,10 +114,8 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         }
         Replica replica = dirtyReplicas.get(groupId);
         if (replica == null) {
-            NodeRecord node = Objects.requireNonNull(nodeRecord);
-            int shard = Shards.computeShard(groupId, node.getShardCount());
-            replica = ReplicaCodec.loadReplica(snapshot, groupId, shard, node.getSite());
-            if (replica.lastSequence >= sequence || isDroppedInStore(shard, sequence)) {
+            replica = loadReplica(snapshot, groupId);
+            if (replica.lastSequence >= sequence || isDroppedInStore(replica.getShard(), sequence)) {
                 return;
             }
             replica.dirtySequence = sequence;
@@ -119,6 +123,16 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         }
         replica.lastSequence = sequence;
         replica.applyRecord(record, this);
+    }
+
+    private Replica loadReplica(StoreSnapshot snapshot, String groupId) {
+        Replica prefetched = prefetcher == null ? null : prefetcher.findReplica(groupId);
+        if (prefetched != null && !droppedShards.get(prefetched.getShard())) {
+            return prefetched;
+        }
+        NodeRecord node = Objects.requireNonNull(nodeRecord);
+        int shard = Shards.computeShard(groupId, node.getShardCount());
+        return ReplicaCodec.loadReplica(snapshot, groupId, shard, node.getSite());
     }
 
     /** Returns whether the store has already deleted what batch {@code sequence} did to the shard. */

@@ -66,5 +66,40 @@ under 1.5 s at five times the capacity. The slow node among 50 was not repeated 
 gRPC buffers a whole message before the node sees it, so no queue limit covered the messages that a client had only begun. A stream
 tracer now counts their bytes, and throws at the limit, which ends the stream as an oversized message does. Evicting the oldest message
 would be fairer to other clients, but a tracer can end only its own stream; each connection keeps 1 MiB instead. Bytes that gRPC has
-not been asked for are invisible to it. So single-request calls ask for a second message, and a batch stream whose client has stopped
-reading can still hold its 16 MiB flow-control window.
+not been asked for are invisible to it. So single-request calls ask for a second message. The next section covers a paused batch stream.
+
+## What a client connection holds
+
+The limits above each covered one buffer. Reading for what they missed gave this list. The figures are from one node with a heap of
+192 MiB, and so 186 MiB of direct memory, and one client certificate; one run each. A second client read one row throughout.
+
+| The client | Before | After |
+|---|---|---|
+| Opens 200,000 batch streams on two connections | 179 MiB of live heap; the other client's read timed out | Both closed; 26 MiB |
+| Pauses 30 batch streams by not reading, and sends 15 MiB on each | Direct memory ran out | Closed; 158 MiB of direct memory at the peak |
+| Asks for the shard map 20,000 times and reads nothing | Direct memory ran out; the other client's read timed out | Closed; 128 MiB at the peak |
+| Watches the health of 30 service names of 10 MiB | The node exited, out of heap | Each refused |
+| Opens and cancels 60,000 watch streams | 82 MiB of live heap, against 18 when idle | 30 MiB |
+| Opens 4,000 connections | All accepted, at 10 KiB of heap each | 741 accepted |
+
+The other client had no failure in any run after the change, though one of its reads took up to 2.7 s on four shared cores. The peaks
+are with a limit of 128 MiB. They left little room, so the minimum is now 96 MiB.
+
+Three more were found by reading, and have only unit tests. A watch stream kept a request of up to 24 MiB. A one-byte DATA frame kept its
+whole read buffer. The call table counted a request's encoded size, which can be a twentieth of the decoded one; on a healthy node I
+could not make enough such calls wait.
+
+| Option | Verdict |
+|---|---|
+| A limit for each path | gRPC has no hook for the bytes that a call has not asked for, and each reserve for one connection multiplies by their number |
+| A smaller flow-control window, or fewer calls a connection | They are settings of the port, which peers share, and watch streams need many calls |
+| An unpooled allocator for each connection, whose metric is exact | A `malloc` for each buffer. Not tried |
+| **Measure each connection at its socket, and close the largest** | Chosen. It needs only Netty's public API, and a client that keeps up is never the largest for long |
+
+My wrong guesses:
+
+- I took the 16 MiB window to be a connection's. gRPC refills that one at once, so each stream can hold 16 MiB.
+- The first version counted the frames' bytes, and direct memory still ran out before the count reached 128 MiB. A frame is a slice of
+  a larger buffer. Client connections now copy each DATA frame; the cost of that copy was not measured.
+- A call stopped counting its responses when it was ready, which meant under 1 MiB unsent, for each stream. Ready now means empty.
+- Closing a connection made gRPC log 250,000 lines of stack traces on the I/O thread. Its records are now limited to ten a second.

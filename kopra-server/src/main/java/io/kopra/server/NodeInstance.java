@@ -15,6 +15,7 @@ import io.kopra.server.loop.SystemClock;
 import io.kopra.server.observe.NodeMonitor;
 import io.kopra.server.security.NodeTls;
 import io.kopra.server.service.AdminService;
+import io.kopra.server.service.ConnectionLimits;
 import io.kopra.server.service.KopraService;
 import io.kopra.server.service.RequestQueue;
 import io.kopra.server.service.RpcServer;
@@ -96,7 +97,8 @@ final class NodeInstance {
                     config.network().listenAddress(),
                     tls == null ? null : tls.getServerContext(),
                     resources.getIoThreads(),
-                    createServices(config, receiver));
+                    createServices(config, receiver),
+                    ConnectionLimits.computeForHeap(Runtime.getRuntime().maxMemory()));
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;

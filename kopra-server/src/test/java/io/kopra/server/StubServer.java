@@ -14,6 +14,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
 import io.kopra.server.observe.RequestMetrics;
+import io.kopra.server.service.ConnectionLimits;
 import io.kopra.server.service.KopraService;
 import io.kopra.server.service.RequestQueue;
 import io.kopra.server.service.RpcServer;
@@ -66,7 +67,16 @@ public final class StubServer implements AutoCloseable {
         this(address, sslContext, new PeerDialer(address, null, Map.of()));
     }
 
+    public StubServer(String address, SslContext sslContext, ConnectionLimits limits) throws IOException {
+        this(address, sslContext, new PeerDialer(address, null, Map.of()), limits);
+    }
+
     public StubServer(String address, SslContext sslContext, PeerDialer dialer) throws IOException {
+        this(address, sslContext, dialer, ConnectionLimits.computeForHeap(1 << 30));
+    }
+
+    private StubServer(String address, SslContext sslContext, PeerDialer dialer, ConnectionLimits limits)
+            throws IOException {
         this.address = address;
         loop = new EventLoop(Duration.ofMillis(1), failures::add);
         requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
@@ -83,7 +93,8 @@ public final class StubServer implements AutoCloseable {
         FrameReceiver receiver = new FrameReceiver(loop, frames::add, () -> CLUSTER_ID, traffic);
         network = new PeerNetwork(loop, ioThreads, dialer, receiver, traffic);
         PeerService peer = new PeerService(receiver, network);
-        rpcServer = new RpcServer(address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, peer));
+        rpcServer = new RpcServer(
+                address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, peer), limits);
         loop.start(() -> Long.MAX_VALUE);
     }
 
@@ -92,7 +103,12 @@ public final class StubServer implements AutoCloseable {
     }
 
     public ManagedChannel openChannel(SslContext sslContext) {
+        return openChannel(sslContext, Channels.FLOW_CONTROL_WINDOW_BYTES);
+    }
+
+    public ManagedChannel openChannel(SslContext sslContext, int windowBytes) {
         ManagedChannel channel = Channels.createChannelBuilder(address, address, sslContext, clientThreads.getGroup())
+                .flowControlWindow(windowBytes)
                 .build();
         channels.add(channel);
         return channel;

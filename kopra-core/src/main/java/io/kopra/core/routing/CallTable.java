@@ -89,6 +89,8 @@ public final class CallTable {
     }
 
     private static long estimateBytes(PendingCall call) {
-        return CALL_OVERHEAD_BYTES + call.getCall().getSerializedSize();
+        return CALL_OVERHEAD_BYTES
+                + call.getCall().getSerializedSize()
+                + call.getCall().getExpansionBytes();
     }
 }

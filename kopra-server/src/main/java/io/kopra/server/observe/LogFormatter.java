@@ -1,6 +1,7 @@
 package io.kopra.server.observe;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.gson.JsonObject;
 import java.util.Objects;
 import java.util.logging.ConsoleHandler;
@@ -14,6 +15,8 @@ public final class LogFormatter extends Formatter {
     /** Works in a shutdown hook too. */
     public static final Logger SHUTDOWN_LOGGER = Logger.getAnonymousLogger();
 
+    private static final int MAX_GRPC_RECORDS_PER_SECOND = 10;
+
     private final String nodeName;
 
     LogFormatter(String nodeName) {
@@ -25,6 +28,10 @@ public final class LogFormatter extends Formatter {
         LogManager.getLogManager().reset();
         ConsoleHandler handler = new ConsoleHandler();
         handler.setFormatter(new LogFormatter(nodeName));
+        // gRPC logs a stack trace for each stream of a broken connection, on the I/O thread that serves the others.
+        RateLimiter grpcRate = RateLimiter.create(MAX_GRPC_RECORDS_PER_SECOND);
+        handler.setFilter(logRecord ->
+                !String.valueOf(logRecord.getLoggerName()).startsWith("io.grpc.") || grpcRate.tryAcquire());
         Logger.getLogger("").addHandler(handler);
         // At exit, LogManager removes the handlers of the loggers that it knows, while the node is still stopping.
         SHUTDOWN_LOGGER.setUseParentHandlers(false);

@@ -41,8 +41,12 @@ final class BatchCall extends DataCall<ResponseBatch> {
                 requests::mayDelayResponses,
                 System::nanoTime,
                 responses -> connection.runOnIoThread(() -> sendResponses(responses)));
-        call.setOnReadyThreshold(MAX_BATCH_BYTES);
         call.sendHeaders(new Metadata());
+    }
+
+    @Override
+    void handleResponse(Response response, long arrivalNanos) {
+        collector.addResponse(response, arrivalNanos);
     }
 
     @Override
@@ -74,11 +78,13 @@ final class BatchCall extends DataCall<ResponseBatch> {
 
     @Override
     public void onReady() {
-        if (isClosed() || !call.isReady()) {
+        if (isClosed()) {
             return;
         }
-        releaseUnsentBytes();
-        if (!isBatchRequested) {
+        if (call.isReady()) {
+            releaseUnsentBytes();
+        }
+        if (!isBatchRequested && getUnsentBytes() < MAX_BATCH_BYTES) {
             isBatchRequested = true;
             call.request(1);
         }
@@ -86,9 +92,7 @@ final class BatchCall extends DataCall<ResponseBatch> {
 
     private void submitRequests(List<RequestDecoder> decoders) {
         unansweredCount += decoders.size();
-        long arrivalNanos = System.nanoTime();
-        RequestQueue.Submission submission =
-                createSubmission(response -> collector.addResponse(response, arrivalNanos));
+        RequestQueue.Submission submission = createSubmission();
         List<Response> refusals = new ArrayList<>();
         for (RequestDecoder decoder : decoders) {
             Response refusal = submission.addEncodedRequest(decoder);
@@ -120,11 +124,11 @@ final class BatchCall extends DataCall<ResponseBatch> {
         while (!isClosed()) {
             ResponseBatch.Builder batch = ResponseBatch.newBuilder().setShardMapVersion(shardMapVersion.getAsLong());
             for (int batchBytes = 0; index < responses.size() && batchBytes < MAX_BATCH_BYTES; index++) {
-                Response response = reserveResponse(responses.get(index));
+                Response response = responses.get(index);
                 batch.addResponses(response);
                 batchBytes += response.getSerializedSize();
             }
-            call.sendMessage(batch.build());
+            sendMessage(batch.build());
             if (index == responses.size()) {
                 break;
             }

@@ -59,6 +59,10 @@ final class ClientConnection {
         return ownBytes < MAX_UNSENT_BYTES && totalBytes < MAX_TOTAL_UNSENT_BYTES / 2;
     }
 
+    long getBufferedBytes() {
+        return unsentBytes.get() + unfinishedBytes.get();
+    }
+
     /** Returns the new count. */
     long addUnfinishedBytes(long byteCount) {
         return unfinishedBytes.addAndGet(byteCount);

@@ -10,7 +10,8 @@ import io.kopra.api.proto.Response;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.security.AccessControl;
 import java.io.InputStream;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One gRPC call that carries requests. It runs on its connection's I/O thread, except where a method says otherwise,
@@ -23,10 +24,17 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
     /** A response up to this size counts only once it has reached the I/O thread, which saves a task. */
     static final int UNCOUNTED_HANDOVER_BYTES = 8 << 10;
 
+    /** The objects that a message takes while it waits in gRPC and Netty, roughly. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 256;
+
     final ServerCall<InputStream, R> call;
     final EventLoop loop;
     final ClientConnection connection;
     private final RequestQueue requests;
+
+    /** Pending requests refer to the call through this, so that a waiting watch does not retain a closed stream. */
+    private final AtomicReference<@Nullable DataCall<R>> openCall = new AtomicReference<>(this);
+
     private long unsentBytes;
     private boolean isClosed;
 
@@ -35,7 +43,12 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
         this.loop = loop;
         this.requests = requests;
         this.connection = ClientConnection.getConnection(call.getAttributes());
+        // The call is then ready only when gRPC holds nothing, so no unsent byte goes uncounted.
+        call.setOnReadyThreshold(1);
     }
+
+    /** Runs on the event loop, for each request that was submitted at {@code arrivalNanos}. */
+    abstract void handleResponse(Response response, long arrivalNanos);
 
     @Override
     public final void onComplete() {
@@ -45,6 +58,7 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
     @Override
     public final void onCancel() {
         isClosed = true;
+        openCall.set(null);
         releaseUnsentBytes();
     }
 
@@ -52,10 +66,15 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
         return isClosed;
     }
 
-    /** {@code onResponse} runs on the event loop. */
-    final RequestQueue.Submission createSubmission(Consumer<Response> onResponse) {
-        return requests.createSubmission(
-                AccessControl.getIdentity(call), response -> admitResponse(response, onResponse));
+    final RequestQueue.Submission createSubmission() {
+        AtomicReference<@Nullable DataCall<R>> reference = openCall;
+        long arrivalNanos = System.nanoTime();
+        return requests.createSubmission(AccessControl.getIdentity(call), response -> {
+            DataCall<R> receiver = reference.get();
+            if (receiver != null) {
+                receiver.admitResponse(response, arrivalNanos);
+            }
+        });
     }
 
     /** Called on the event loop. */
@@ -76,31 +95,37 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
      * Passes {@code response} on, or an error if it is large and there is no room. This runs on the event loop, which
      * can produce responses faster than the I/O thread takes them.
      */
-    private void admitResponse(Response response, Consumer<Response> onResponse) {
+    private void admitResponse(Response response, long arrivalNanos) {
         int byteCount = response.getSerializedSize();
         if (byteCount > SMALL_RESPONSE_BYTES && !response.hasError() && !connection.hasRoomFor(byteCount)) {
             // Only a commit has a result, and it has taken effect. A resend returns the result again.
             ErrorCode code = response.getResult().isEmpty() ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN;
-            onResponse.accept(Response.newBuilder()
+            Response refusal = Response.newBuilder()
                     .setRequestId(response.getRequestId())
                     .setPinId(response.getPinId())
                     .setError(KopraException.createError(
                             code, "The response was dropped because the client has not read the previous ones"))
-                    .build());
+                    .build();
+            handleResponse(refusal, arrivalNanos);
             return;
         }
-        onResponse.accept(response);
+        handleResponse(response, arrivalNanos);
         if (byteCount > UNCOUNTED_HANDOVER_BYTES) {
             connection.addUnsentBytes(byteCount);
             runOnIoThreadAfterIteration(() -> connection.addUnsentBytes(-byteCount));
         }
     }
 
-    /** Counts {@code response} as unsent until {@link #releaseUnsentBytes}, and returns it. */
-    final Response reserveResponse(Response response) {
-        unsentBytes += response.getSerializedSize();
-        connection.addUnsentBytes(response.getSerializedSize());
-        return response;
+    /** Sends {@code message}, and counts it as unsent until {@link #releaseUnsentBytes}. */
+    final void sendMessage(R message) {
+        int byteCount = MESSAGE_OVERHEAD_BYTES + message.getSerializedSize();
+        unsentBytes += byteCount;
+        connection.addUnsentBytes(byteCount);
+        call.sendMessage(message);
+    }
+
+    final long getUnsentBytes() {
+        return unsentBytes;
     }
 
     final void releaseUnsentBytes() {

@@ -4,7 +4,9 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -28,6 +30,10 @@ final class RequestDecoder {
 
     private static final int MAX_DEPTH = 64;
     private static final int HEAP_BYTES_PER_FIELD = 48;
+    private static final int TYPICAL_FIELD_COUNT = 16;
+
+    /** An unknown field would take several times {@link #HEAP_BYTES_PER_FIELD}. */
+    private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
 
     /** Covers a request's callbacks and queue entry, and so also bounds the number of queued requests. */
     private static final int HEAP_BYTES_PER_REQUEST = 1024;
@@ -91,10 +97,15 @@ final class RequestDecoder {
         return HEAP_BYTES_PER_REQUEST + length + (long) fieldCount * HEAP_BYTES_PER_FIELD;
     }
 
+    /** Returns the part of {@link #measureHeapBytes} that a request of typical shape and the same size would not need. */
+    int getExpansionBytes() {
+        return Math.max(0, fieldCount - TYPICAL_FIELD_COUNT) * HEAP_BYTES_PER_FIELD;
+    }
+
     /** Throws {@link KopraException} if the request is malformed. */
     Request decodeRequest() {
         try {
-            return Request.parser().parseFrom(bytes, offset, length);
+            return PARSER.parseFrom(bytes, offset, length);
         } catch (InvalidProtocolBufferException e) {
             throw createMalformedException("request", e);
         }

@@ -113,7 +113,7 @@ public final class RequestQueue {
                 if (refusal != null) {
                     return createRefusal(decoder.getRequestId(), refusal);
                 }
-                addCall(decoder.decodeRequest(), heapBytes);
+                addCall(decoder.decodeRequest(), heapBytes, decoder.getExpansionBytes());
                 return null;
             } catch (KopraException e) {
                 return createRefusal(decoder.getRequestId(), e.getError());
@@ -126,7 +126,7 @@ public final class RequestQueue {
             if (isDraining) {
                 return createRefusal(request.getRequestId(), STOPPING);
             }
-            addCall(request, 0);
+            addCall(request, 0, 0);
             return null;
         }
 
@@ -160,9 +160,10 @@ public final class RequestQueue {
             return queuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
         }
 
-        private void addCall(Request request, long heapBytes) {
+        private void addCall(Request request, long heapBytes, int expansionBytes) {
             calls.add(Call.newBuilder()
                     .setRequest(request)
+                    .setExpansionBytes(expansionBytes)
                     .setGroupPrefix(identity.groupPrefix())
                     .setIsPrivileged(identity.hasRole(Identity.Role.ADMIN))
                     .build());

@@ -45,16 +45,23 @@ public final class RpcServer {
 
     private final HealthStatusManager health = new HealthStatusManager();
     private final UnfinishedMessages unfinishedMessages = new UnfinishedMessages();
+    private final ConnectionLimiter connectionLimiter;
     private final Server server;
 
     /** Listens at once. {@code sslContext} is null for plaintext, where every caller has every permission. */
-    public RpcServer(String listenAddress, @Nullable SslContext sslContext, IoThreads ioThreads, Services services)
+    public RpcServer(
+            String listenAddress,
+            @Nullable SslContext sslContext,
+            IoThreads ioThreads,
+            Services services,
+            ConnectionLimits limits)
             throws IOException {
         setServing(false);
         InetSocketAddress address = Addresses.parseAddress(listenAddress);
         AcceptedSockets sockets = new AcceptedSockets();
+        connectionLimiter = new ConnectionLimiter(limits, sockets);
         server = NettyServerBuilder.forAddress(new InetSocketAddress(address.getHostString(), address.getPort()))
-                .channelFactory(sockets::createServerSocket)
+                .channelFactory(() -> sockets.createServerSocket(connectionLimiter::startHandshake))
                 .bossEventLoopGroup(ioThreads.getGroup())
                 .workerEventLoopGroup(ioThreads.getGroup())
                 .directExecutor()
@@ -68,8 +75,11 @@ public final class RpcServer {
                 .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
                 .addStreamTracerFactory(unfinishedMessages)
+                .addStreamTracerFactory(new AuxiliaryCalls())
                 .addTransportFilter(new AccessControl(sslContext == null))
                 .addTransportFilter(services.kopra().createConnectionFilter(ioThreads))
+                .addTransportFilter(connectionLimiter)
+                .intercept(connectionLimiter)
                 .addService(requireRole(Role.CLIENT, services.kopra().bindService()))
                 .addService(requireRole(Role.CLIENT, health.getHealthService().bindService()))
                 .addService(requireRole(
@@ -103,6 +113,11 @@ public final class RpcServer {
     /** Returns the bytes of the messages that clients have begun to send and not finished. */
     public long getUnfinishedBytes() {
         return unfinishedMessages.getTotalBytes();
+    }
+
+    /** Returns the bytes that count toward {@link ConnectionLimits#maxBytes}. */
+    public long getConnectionBytes() {
+        return connectionLimiter.getTotalBytes();
     }
 
     /** Closes the port and every connection. */

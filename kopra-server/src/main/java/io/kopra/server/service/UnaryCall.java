@@ -17,8 +17,7 @@ final class UnaryCall extends SingleRequestCall {
 
     @Override
     void handleRequest(InputStream message) {
-        RequestQueue.Submission submission =
-                createSubmission(response -> runOnIoThreadAfterIteration(() -> sendResponse(response)));
+        RequestQueue.Submission submission = createSubmission();
         Response refusal;
         try {
             refusal = submission.addEncodedRequest(RequestDecoder.readRequest(message));
@@ -31,10 +30,15 @@ final class UnaryCall extends SingleRequestCall {
         }
     }
 
+    @Override
+    void handleResponse(Response response, long arrivalNanos) {
+        runOnIoThreadAfterIteration(() -> sendResponse(response));
+    }
+
     private void sendResponse(Response response) {
         if (!isClosed()) {
             call.sendHeaders(new Metadata());
-            call.sendMessage(reserveResponse(response));
+            sendMessage(response);
             closeCall(Status.OK);
         }
     }

@@ -4,17 +4,23 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.server.loop.EventLoop;
 import java.io.InputStream;
-import org.jspecify.annotations.Nullable;
 
 /** {@code Kopra.Watch}: each response starts the next watch request, once the client has read enough. */
 final class WatchCall extends SingleRequestCall {
-    private @Nullable Request nextRequest;
+    /** The stream keeps its request, and {@link RequestQueue}'s limit does not cover it. */
+    private static final int MAX_REQUEST_HEAP_BYTES = 2 << 10;
+
+    /** The request that waits for its response, or else the next one. */
+    private Request request = Request.getDefaultInstance();
+
+    private boolean isNextRequestDue;
 
     WatchCall(ServerCall<InputStream, Response> call, EventLoop loop, RequestQueue requests) {
         super(call, loop, requests);
@@ -23,21 +29,25 @@ final class WatchCall extends SingleRequestCall {
 
     @Override
     void handleRequest(InputStream message) {
-        long requestId = 0;
         try {
             RequestDecoder decoder = RequestDecoder.readRequest(message);
-            long _ = decoder.measureHeapBytes();
-            Request request = decoder.decodeRequest();
-            requestId = request.getRequestId();
+            Limits.checkLimit(
+                    "The watch request's decoded size in bytes", decoder.measureHeapBytes(), MAX_REQUEST_HEAP_BYTES);
+            request = decoder.decodeRequest();
             if (!request.hasWatch()) {
                 throw new KopraException(
                         ErrorCode.INVALID_REQUEST,
                         "The operation is " + request.getOperationCase() + ", expected WATCH");
             }
-            submitRequest(request);
+            submitRequest();
         } catch (KopraException e) {
-            sendError(createSubmission(_ -> {}).createRefusal(requestId, e.getError()));
+            sendError(createSubmission().createRefusal(request.getRequestId(), e.getError()));
         }
+    }
+
+    @Override
+    void handleResponse(Response response, long arrivalNanos) {
+        runOnIoThreadAfterIteration(() -> sendResponse(response));
     }
 
     @Override
@@ -46,16 +56,14 @@ final class WatchCall extends SingleRequestCall {
             return;
         }
         releaseUnsentBytes();
-        Request request = nextRequest;
-        nextRequest = null;
-        if (request != null && !closeIfExpired()) {
-            submitRequest(request);
+        if (isNextRequestDue && !closeIfExpired()) {
+            isNextRequestDue = false;
+            submitRequest();
         }
     }
 
-    private void submitRequest(Request request) {
-        RequestQueue.Submission submission =
-                createSubmission(response -> runOnIoThreadAfterIteration(() -> sendResponse(request, response)));
+    private void submitRequest() {
+        RequestQueue.Submission submission = createSubmission();
         Response refusal = submission.addWatchRequest(request);
         submission.flush();
         if (refusal != null) {
@@ -63,25 +71,25 @@ final class WatchCall extends SingleRequestCall {
         }
     }
 
-    private void sendResponse(Request request, Response unreservedResponse) {
+    private void sendResponse(Response response) {
         if (isClosed()) {
             return;
         }
-        Response response = reserveResponse(unreservedResponse);
         if (response.hasError()) {
             sendError(response);
             return;
         }
         long afterPosition = Math.max(response.getPosition(), request.getWatch().getAfterPosition());
-        call.sendMessage(response);
-        nextRequest = request.toBuilder()
+        sendMessage(response);
+        isNextRequestDue = true;
+        request = request.toBuilder()
                 .setWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition))
                 .build();
         onReady();
     }
 
     private void sendError(Response response) {
-        call.sendMessage(response);
+        sendMessage(response);
         closeCall(Status.OK);
     }
 }

@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the socket of a server's call, which gRPC does not expose. Thread-safe. */
@@ -19,8 +20,8 @@ public final class AcceptedSockets {
 
     private final Map<Endpoints, Channel> sockets = new ConcurrentHashMap<>();
 
-    /** Returns a listening socket that records each connection here until it closes. */
-    public ServerChannel createServerSocket() {
+    /** Returns a listening socket that records each connection here until it closes, and passes it to {@code onAccept}. */
+    public ServerChannel createServerSocket(Consumer<Channel> onAccept) {
         ServerChannel serverSocket = new EpollServerSocketChannel();
         serverSocket.pipeline().addLast(new ChannelInboundHandlerAdapter() {
             @Override
@@ -29,6 +30,7 @@ public final class AcceptedSockets {
                 Endpoints endpoints = new Endpoints(socket.localAddress(), socket.remoteAddress());
                 sockets.put(endpoints, socket);
                 socket.closeFuture().addListener(_ -> sockets.remove(endpoints, socket));
+                onAccept.accept(socket);
                 context.fireChannelRead(message);
             }
         });
@@ -36,8 +38,7 @@ public final class AcceptedSockets {
     }
 
     /** Returns null if the connection has closed. */
-    @Nullable
-    Channel findSocket(Attributes callAttributes) {
+    public @Nullable Channel findSocket(Attributes callAttributes) {
         return sockets.get(new Endpoints(
                 callAttributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
                 callAttributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));

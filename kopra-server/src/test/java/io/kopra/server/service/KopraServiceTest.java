@@ -29,6 +29,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
+import io.kopra.core.proto.Call;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.loop.Priority;
@@ -114,6 +115,18 @@ class KopraServiceTest {
         assertThat(response.getError().getMessage()).contains("field count");
         assertThat(server.calls).isEmpty();
         assertThat(stub.execute(createCommit(largeMutation, 16)).hasError()).isFalse();
+    }
+
+    @Test
+    void tellsTheProtocolHowMuchARequestWithManyFieldsHasExpanded() throws Exception {
+        Mutation mutation = Mutation.newBuilder().setDelete(ByteString.EMPTY).build();
+
+        stub.execute(createCommit(mutation, 1));
+        stub.execute(createCommit(mutation, 1_000));
+
+        assertThat(server.calls.remove().getExpansionBytes()).isZero();
+        Call largeCall = server.calls.remove();
+        assertThat(largeCall.getExpansionBytes()).isGreaterThan(10 * largeCall.getSerializedSize());
     }
 
     @Test
@@ -232,6 +245,19 @@ class KopraServiceTest {
     void refusesAWatchStreamForAnotherOperation() throws Exception {
         assertThat(stub.watch(Request.getDefaultInstance()).read().getError().getMessage())
                 .contains("expected WATCH");
+    }
+
+    @Test
+    void refusesALargeWatchOrHealthRequest() throws Exception {
+        String longName = "n".repeat(AuxiliaryCalls.MAX_REQUEST_BYTES);
+        var watch = stub.watch(createWatch(0).toBuilder().setGroupId(longName).build());
+        var health = HealthGrpc.newBlockingV2Stub(channel);
+
+        assertThat(watch.read().getError().getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        assertThatThrownBy(() -> health.check(
+                        HealthCheckRequest.newBuilder().setService(longName).build()))
+                .hasMessageContaining("RESOURCE_EXHAUSTED");
+        assertThat(server.calls).isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.kopra.server.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -45,7 +46,9 @@ class RequestDecoderTest {
             }
             try {
                 assertThat(decodeBatch(bytes))
-                        .isEqualTo(RequestBatch.parseFrom(bytes).getRequestsList());
+                        .isEqualTo(DiscardUnknownFieldsParser.wrap(RequestBatch.parser())
+                                .parseFrom(bytes)
+                                .getRequestsList());
                 decodedCount++;
             } catch (KopraException e) {
                 assertThat(e.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);

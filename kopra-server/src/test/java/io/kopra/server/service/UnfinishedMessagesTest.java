@@ -12,27 +12,12 @@ import io.kopra.api.Mutations;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.WatchRequest;
-import io.kopra.client.config.Addresses;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
-import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2HeadersFrame;
-import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2StreamChannel;
-import io.netty.handler.codec.http2.Http2StreamChannelBootstrap;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,8 +52,8 @@ class UnfinishedMessagesTest {
 
     @Test
     void boundsUnfinishedMessagesAndServesOtherClients() throws Exception {
-        List<Channel> connections =
-                Stream.generate(this::openConnection).limit(3).toList();
+        List<RawConnection> connections =
+                Stream.generate(() -> new RawConnection(server, null)).limit(3).toList();
         var stub = KopraGrpc.newBlockingV2Stub(server.openChannel(null));
 
         sendHalfMessages(connections.getFirst());
@@ -84,7 +69,7 @@ class UnfinishedMessagesTest {
                 .hasMessageContaining("RESOURCE_EXHAUSTED: Unfinished messages");
         assertThat(stub.execute(createCommit(256 << 10)).hasError()).isFalse();
 
-        connections.forEach(connection -> connection.close().syncUninterruptibly());
+        connections.forEach(RawConnection::closeSocket);
         waitUntil("nothing is unfinished", () -> server.rpcServer.getUnfinishedBytes() == 0);
     }
 
@@ -103,29 +88,8 @@ class UnfinishedMessagesTest {
         assertThatThrownBy(stream::read).hasMessageContaining("CANCELLED");
     }
 
-    private Channel openConnection() {
-        InetSocketAddress address = Addresses.parseAddress(server.address);
-        return new Bootstrap()
-                .group(server.ioThreads.getGroup())
-                .channel(EpollSocketChannel.class)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        channel.pipeline()
-                                .addLast(
-                                        Http2FrameCodecBuilder.forClient()
-                                                .gracefulShutdownTimeoutMillis(0)
-                                                .build(),
-                                        new Http2MultiplexHandler(new ChannelInboundHandlerAdapter()));
-                    }
-                })
-                .connect(address.getHostString(), address.getPort())
-                .syncUninterruptibly()
-                .channel();
-    }
-
     /** Begins more messages than a connection may hold, and returns when the server has read them. */
-    private void sendHalfMessages(Channel connection) throws Exception {
+    private void sendHalfMessages(RawConnection connection) throws Exception {
         for (long byteCount = 0; byteCount < UnfinishedMessages.MAX_CONNECTION_BYTES; byteCount += SENT_BYTES) {
             var _ = sendHalfMessage(connection);
         }
@@ -133,26 +97,9 @@ class UnfinishedMessagesTest {
     }
 
     /** Returns the trailers with which the server ends the stream. */
-    private Future<Http2Headers> sendHalfMessage(Channel connection) {
+    private Future<Http2Headers> sendHalfMessage(RawConnection connection) {
         CompletableFuture<Http2Headers> trailers = new CompletableFuture<>();
-        Http2StreamChannel stream = new Http2StreamChannelBootstrap(connection)
-                .handler(new SimpleChannelInboundHandler<Http2HeadersFrame>() {
-                    @Override
-                    protected void channelRead0(ChannelHandlerContext context, Http2HeadersFrame frame) {
-                        trailers.complete(frame.headers());
-                    }
-                })
-                .open()
-                .syncUninterruptibly()
-                .getNow();
-        Http2Headers headers = new DefaultHttp2Headers()
-                .method("POST")
-                .scheme("http")
-                .authority(server.address)
-                .path("/" + KopraGrpc.getExecuteMethod().getFullMethodName())
-                .add("content-type", "application/grpc")
-                .add("te", "trailers");
-        stream.writeAndFlush(new DefaultHttp2HeadersFrame(headers)).syncUninterruptibly();
+        Http2StreamChannel stream = connection.startCall(trailers::complete);
         stream.writeAndFlush(new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(HALF_MESSAGE)))
                 .awaitUninterruptibly();
         return trailers;

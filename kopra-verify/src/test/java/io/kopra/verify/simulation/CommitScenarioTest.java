@@ -21,6 +21,7 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.workload.Action;
@@ -253,6 +254,23 @@ class CommitScenarioTest {
         assertThat(totalCount).isGreaterThanOrEqualTo(LongStream.of(baseCounts).sum() * 9 / 10);
         assertThat(LongStream.of(overloadCounts).min().orElseThrow()).isGreaterThanOrEqualTo(totalCount / 10);
         script.auditCluster();
+    }
+
+    @Test
+    void countsTheExpansionOfADecodedCallTowardItsMemoryBound() {
+        List<Response> responses = new ArrayList<>();
+
+        for (long requestId : List.of(1_001L, 1_002L)) {
+            Call call = Call.newBuilder()
+                    .setRequest(script.createRead(GROUP_ID).toBuilder().setRequestId(requestId))
+                    .setExpansionBytes(600 << 10)
+                    .build();
+            script.getMachine(E).submitCall(call, responses::add);
+        }
+
+        script.runUntil(() -> responses.size() == 2);
+        assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(responses.getLast().hasError()).isFalse();
     }
 
     @Test

@@ -33,6 +33,9 @@ import java.util.function.Predicate;
 final class BatchStream {
     /** Receives exactly one {@code handleCopyEnd} for each enqueued operation. */
     interface Listener {
+        /** Returns the cluster that requests are meant for, or an empty string if that is not yet known. */
+        String getClusterId();
+
         void handleConnected(BatchStream stream);
 
         void handleBatch(BatchStream stream, long shardMapVersion);
@@ -205,7 +208,7 @@ final class BatchStream {
     private void flushOperations() {
         while (!unsentOperations.isEmpty() && !isHoldingRequests && call.isReady()) {
             long nowNanos = System.nanoTime();
-            RequestBatch.Builder batch = RequestBatch.newBuilder();
+            RequestBatch.Builder batch = RequestBatch.newBuilder().setClusterId(listener.getClusterId());
             int byteCount = 0;
             while (byteCount < MAX_BATCH_BYTES && !unsentOperations.isEmpty()) {
                 Operation operation = unsentOperations.remove();

@@ -128,6 +128,11 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     @Override
+    public String getClusterId() {
+        return router.getClusterId();
+    }
+
+    @Override
     public void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step) {
         getWindows(endpoint).releaseSlot(operation, step);
         if (step == RetryState.Step.FINISH) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeEndpoint implements BatchStream.Listener {
     interface Listener {
+        /** See {@link BatchStream.Listener#getClusterId}. */
+        String getClusterId();
+
         void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step);
 
         /** {@code channel} leads to a node that has a shard map with this version. */
@@ -106,6 +109,11 @@ final class NodeEndpoint implements BatchStream.Listener {
             mainStream.close(cause);
         }
         closeBulkStream(cause);
+    }
+
+    @Override
+    public String getClusterId() {
+        return listener.getClusterId();
     }
 
     @Override

@@ -61,6 +61,10 @@ final class Router {
         return siteNodeCount;
     }
 
+    String getClusterId() {
+        return shardMap == null ? "" : shardMap.getClusterId();
+    }
+
     long getShardMapVersion() {
         return shardMap == null ? 0 : shardMap.getVersion();
     }

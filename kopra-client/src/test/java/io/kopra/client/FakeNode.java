@@ -26,6 +26,7 @@ final class FakeNode extends KopraGrpc.KopraImplBase implements AutoCloseable {
     static final Response BREAK_STREAM = Response.newBuilder().setPosition(-1).build();
 
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    final Queue<String> clusterIds = new ConcurrentLinkedQueue<>();
     final AtomicInteger batchCount = new AtomicInteger();
 
     /** Returns null to leave a request unanswered. */
@@ -70,6 +71,7 @@ final class FakeNode extends KopraGrpc.KopraImplBase implements AutoCloseable {
                     return;
                 }
                 batchCount.incrementAndGet();
+                clusterIds.add(batch.getClusterId());
                 requests.addAll(batch.getRequestsList());
                 ResponseBatch.Builder answer = ResponseBatch.newBuilder().setShardMapVersion(shardMap.getVersion());
                 for (Request request : batch.getRequestsList()) {

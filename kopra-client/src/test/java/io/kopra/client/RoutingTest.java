@@ -48,6 +48,24 @@ class RoutingTest extends FakeClusterFixture {
     }
 
     @Test
+    void namesItsFirstClusterAlsoToTheNodesOfAnother() {
+        publishShardMap(1, nodes, 0);
+        home.shardMap = home.shardMap.toBuilder().setClusterId("first").build();
+        waitUntil(() -> {
+            waitUntilRoutedTo(home);
+            return home.clusterIds.contains("first");
+        });
+
+        home.shardMap =
+                home.shardMap.toBuilder().setClusterId("second").setVersion(2).build();
+        waitUntilRoutedTo(home);
+        home.clusterIds.clear();
+        waitUntilRoutedTo(home);
+
+        assertThat(home.clusterIds).contains("first").doesNotContain("second");
+    }
+
+    @Test
     void resendsPastASilentNodeAndReturnsHome() {
         waitUntilRoutedTo(home);
         home.isSilent = true;

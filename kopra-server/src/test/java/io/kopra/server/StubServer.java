@@ -80,7 +80,10 @@ public final class StubServer implements AutoCloseable {
         this.address = address;
         loop = new EventLoop(Duration.ofMillis(1), failures::add);
         requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
-        ShardMap shardMap = ShardMap.newBuilder().setVersion(SHARD_MAP_VERSION).build();
+        ShardMap shardMap = ShardMap.newBuilder()
+                .setClusterId(CLUSTER_ID)
+                .setVersion(SHARD_MAP_VERSION)
+                .build();
         kopraService = new KopraService(loop, requests, () -> shardMap);
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
             @Override

@@ -5,14 +5,17 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code Kopra.ExecuteBatches}. Responses share a message as {@link ResponseCollector} decides, and no further batch is read
@@ -22,7 +25,7 @@ final class BatchCall extends DataCall<ResponseBatch> {
     /** A response batch ends with the response that reaches this size. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
 
-    private final LongSupplier shardMapVersion;
+    private final Supplier<ShardMap> shardMap;
     private final ResponseCollector collector;
     private long unansweredCount;
     private boolean isBatchRequested;
@@ -33,9 +36,9 @@ final class BatchCall extends DataCall<ResponseBatch> {
             ServerCall<InputStream, ResponseBatch> call,
             EventLoop loop,
             RequestQueue requests,
-            LongSupplier shardMapVersion) {
+            Supplier<ShardMap> shardMap) {
         super(call, loop, requests);
-        this.shardMapVersion = shardMapVersion;
+        this.shardMap = shardMap;
         collector = new ResponseCollector(
                 loop,
                 requests::mayDelayResponses,
@@ -56,11 +59,11 @@ final class BatchCall extends DataCall<ResponseBatch> {
             return;
         }
         try {
-            List<RequestDecoder> decoders = RequestDecoder.readBatch(message);
-            if (decoders.isEmpty()) {
+            RequestDecoder.Batch batch = RequestDecoder.readBatch(message);
+            if (batch.requests().isEmpty()) {
                 answerProbe();
             } else {
-                submitRequests(decoders);
+                submitRequests(batch.requests(), checkCluster(batch.clusterId()));
             }
             onReady();
         } catch (KopraException e) {
@@ -90,12 +93,26 @@ final class BatchCall extends DataCall<ResponseBatch> {
         }
     }
 
-    private void submitRequests(List<RequestDecoder> decoders) {
+    /** Returns why this node must execute no request that is meant for {@code clusterId}, or null if it may. */
+    private @Nullable RequestError checkCluster(String clusterId) {
+        String ownClusterId = shardMap.get().getClusterId();
+        if (clusterId.isEmpty() || clusterId.equals(ownClusterId)) {
+            return null;
+        }
+        return ownClusterId.isEmpty()
+                ? KopraException.createError(ErrorCode.UNAVAILABLE, "The node belongs to no cluster yet")
+                : KopraException.createError(
+                        ErrorCode.PERMISSION_DENIED,
+                        "The node belongs to cluster %s, which is not the one that this client first reached. Create a new client, and discard the old cluster's positions"
+                                .formatted(ownClusterId));
+    }
+
+    private void submitRequests(List<RequestDecoder> decoders, @Nullable RequestError batchError) {
         unansweredCount += decoders.size();
         RequestQueue.Submission submission = createSubmission();
         List<Response> refusals = new ArrayList<>();
         for (RequestDecoder decoder : decoders) {
-            Response refusal = submission.addEncodedRequest(decoder);
+            Response refusal = submission.addEncodedRequest(decoder, batchError);
             if (refusal != null) {
                 refusals.add(refusal);
             }
@@ -122,7 +139,8 @@ final class BatchCall extends DataCall<ResponseBatch> {
     private void sendResponses(List<Response> responses) {
         int index = 0;
         while (!isClosed()) {
-            ResponseBatch.Builder batch = ResponseBatch.newBuilder().setShardMapVersion(shardMapVersion.getAsLong());
+            ResponseBatch.Builder batch =
+                    ResponseBatch.newBuilder().setShardMapVersion(shardMap.get().getVersion());
             for (int batchBytes = 0; index < responses.size() && batchBytes < MAX_BATCH_BYTES; index++) {
                 Response response = responses.get(index);
                 batch.addResponses(response);

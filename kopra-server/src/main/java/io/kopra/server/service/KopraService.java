@@ -39,11 +39,7 @@ public final class KopraService {
                         bindMethod(KopraGrpc.getWatchMethod(), (call, _) -> new WatchCall(call, loop, requests)),
                         bindMethod(
                                 KopraGrpc.getExecuteBatchesMethod(),
-                                (call, _) -> new BatchCall(
-                                        call,
-                                        loop,
-                                        requests,
-                                        () -> shardMap.get().getVersion())),
+                                (call, _) -> new BatchCall(call, loop, requests, shardMap)),
                         bindMethod(KopraGrpc.getGetShardMapMethod(), ServerCalls.asyncUnaryCall(this::getShardMap))));
     }
 

@@ -40,7 +40,12 @@ final class RequestDecoder {
 
     private static final int BATCH_REQUEST_TAG =
             RequestBatch.REQUESTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int BATCH_CLUSTER_ID_TAG =
+            RequestBatch.CLUSTER_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int REQUEST_ID_TAG = Request.REQUEST_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+
+    /** The fields of a {@link RequestBatch}. */
+    record Batch(List<RequestDecoder> requests, String clusterId) {}
 
     private final byte[] bytes;
     private final int offset;
@@ -61,10 +66,11 @@ final class RequestDecoder {
     }
 
     /** Throws {@link KopraException} if {@code message} is too large or its requests cannot be told apart. */
-    static List<RequestDecoder> readBatch(InputStream message) {
+    static Batch readBatch(InputStream message) {
         byte[] bytes = readBytes(message);
         CodedInputStream input = CodedInputStream.newInstance(bytes);
         List<RequestDecoder> requests = new ArrayList<>();
+        String clusterId = "";
         try {
             for (int tag; (tag = input.readTag()) != 0; ) {
                 if (tag == BATCH_REQUEST_TAG) {
@@ -72,6 +78,8 @@ final class RequestDecoder {
                     requests.add(new RequestDecoder(bytes, input.getTotalBytesRead(), length));
                     input.skipRawBytes(length);
                     Limits.checkLimit("The batch's request count", requests.size(), MAX_BATCH_REQUESTS);
+                } else if (tag == BATCH_CLUSTER_ID_TAG) {
+                    clusterId = input.readStringRequireUtf8();
                 } else {
                     skipField(input, tag);
                 }
@@ -79,7 +87,7 @@ final class RequestDecoder {
         } catch (IOException e) {
             throw createMalformedException("batch", e);
         }
-        return requests;
+        return new Batch(requests, clusterId);
     }
 
     /** Returns the request's id, or 0 if {@link #measureHeapBytes} failed before it. */

@@ -104,12 +104,12 @@ public final class RequestQueue {
             this.onResponse = onResponse;
         }
 
-        /** Decodes and admits a request. Returns null, or the response if it is refused. */
+        /** Decodes and admits a request, unless its batch has an error. Returns null, or the response if it is refused. */
         @Nullable
-        Response addEncodedRequest(RequestDecoder decoder) {
+        Response addEncodedRequest(RequestDecoder decoder, @Nullable RequestError batchError) {
             try {
                 long heapBytes = decoder.measureHeapBytes();
-                RequestError refusal = checkAdmission();
+                RequestError refusal = batchError == null ? checkAdmission() : batchError;
                 if (refusal != null) {
                     return createRefusal(decoder.getRequestId(), refusal);
                 }

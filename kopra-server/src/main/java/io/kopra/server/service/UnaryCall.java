@@ -20,7 +20,7 @@ final class UnaryCall extends SingleRequestCall {
         RequestQueue.Submission submission = createSubmission();
         Response refusal;
         try {
-            refusal = submission.addEncodedRequest(RequestDecoder.readRequest(message));
+            refusal = submission.addEncodedRequest(RequestDecoder.readRequest(message), null);
         } catch (KopraException e) {
             refusal = submission.createRefusal(0, e.getError());
         }

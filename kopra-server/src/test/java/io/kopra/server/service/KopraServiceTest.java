@@ -69,6 +69,22 @@ class KopraServiceTest {
     }
 
     @Test
+    void executesNoRequestForAnotherCluster() throws Exception {
+        var stream = stub.executeBatches();
+
+        stream.write(createBatch(1, 2).toBuilder().setClusterId("old-cluster").build());
+        assertThat(stream.read().getResponsesList())
+                .extracting(response -> response.getError().getCode())
+                .containsExactly(ErrorCode.PERMISSION_DENIED, ErrorCode.PERMISSION_DENIED);
+        assertThat(server.calls).isEmpty();
+
+        stream.write(createBatch(3, 1).toBuilder()
+                .setClusterId(StubServer.CLUSTER_ID)
+                .build());
+        assertThat(stream.read().getResponses(0).hasError()).isFalse();
+    }
+
+    @Test
     void answersOneIterationInOneBatchAndEndsAfterTheLastResponse() throws Exception {
         var stream = stub.executeBatches();
         stream.write(createBatch(1, 100));

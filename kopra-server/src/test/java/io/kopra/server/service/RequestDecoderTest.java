@@ -59,7 +59,8 @@ class RequestDecoderTest {
 
     private static List<Request> decodeBatch(byte[] bytes) {
         List<Request> requests = new ArrayList<>();
-        for (RequestDecoder decoder : RequestDecoder.readBatch(new ByteArrayInputStream(bytes))) {
+        for (RequestDecoder decoder :
+                RequestDecoder.readBatch(new ByteArrayInputStream(bytes)).requests()) {
             assertThat(decoder.measureHeapBytes()).isPositive();
             requests.add(decoder.decodeRequest());
             assertThat(decoder.getRequestId()).isEqualTo(requests.getLast().getRequestId());

@@ -29,8 +29,6 @@ import io.kopra.core.replica.Recovery;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Authorities;
 import io.kopra.core.transaction.Evaluator;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -148,15 +146,6 @@ public final class Node {
             startupCheck.receiveFrame(frame);
         } else {
             applicant.receiveFrame(frame);
-        }
-    }
-
-    /** Announces calls that are about to be submitted, which makes them faster and changes nothing. */
-    public void prefetchCalls(List<Call> calls) {
-        if (running != null) {
-            List<String> groupIds = new ArrayList<>(calls.size());
-            calls.forEach(call -> groupIds.add(call.getRequest().getGroupId()));
-            running.getRoles().context.replicas().prefetchGroups(groupIds);
         }
     }
 

@@ -25,7 +25,6 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +149,6 @@ final class RunningNode implements Membership.Host {
         if (peer != null) {
             context.detector().noteFrame(peer);
         }
-        context.replicas().prefetchGroups(listGroupIds(frame));
         for (GroupMessage message : frame.getGroupMessagesList()) {
             receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
         }
@@ -158,19 +156,6 @@ final class RunningNode implements Membership.Host {
             receiveNodeMessage(frame, sender, peer, message);
         }
         submitBatchIfFull();
-    }
-
-    private static List<String> listGroupIds(Frame frame) {
-        List<String> groupIds = new ArrayList<>(frame.getGroupMessagesCount() + frame.getNodeMessagesCount());
-        for (GroupMessage message : frame.getGroupMessagesList()) {
-            groupIds.add(message.getGroupId());
-        }
-        for (NodeMessage message : frame.getNodeMessagesList()) {
-            if (message.hasForwardedCall()) {
-                groupIds.add(message.getForwardedCall().getCall().getRequest().getGroupId());
-            }
-        }
-        return groupIds;
     }
 
     private void receiveHandshake(Frame frame, Handshake handshake) {

@@ -92,7 +92,7 @@ final class NodeInstance {
             node = recoverNode(config);
             publishShardMap();
             checkAddress(config);
-            requests = new RequestQueue(loop, node::submitCall, node::prefetchCalls, resources.getRequestMetrics());
+            requests = new RequestQueue(loop, node::submitCall, resources.getRequestMetrics());
             rpcServer = new RpcServer(
                     config.network().listenAddress(),
                     tls == null ? null : tls.getServerContext(),

@@ -79,7 +79,7 @@ public final class StubServer implements AutoCloseable {
             throws IOException {
         this.address = address;
         loop = new EventLoop(Duration.ofMillis(1), failures::add);
-        requests = new RequestQueue(loop, this::handleCall, _ -> {}, new RequestMetrics(new SimpleMeterRegistry()));
+        requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
         ShardMap shardMap = ShardMap.newBuilder()
                 .setClusterId(CLUSTER_ID)
                 .setVersion(SHARD_MAP_VERSION)

@@ -64,23 +64,6 @@ final class HeaderCache {
         chunks.get(slot / CHUNK_SLOTS).put(slot % CHUNK_SLOTS * SLOT_BYTES, slotCopy);
     }
 
-    /** Reads the group's bucket at {@code depth} 0, and its slot at 1. See {@link Prefetcher}. */
-    long touchHeader(String groupId, int depth) {
-        int firstEntry = computeFirstEntry(groupId.hashCode());
-        if (depth == 0) {
-            return index[firstEntry] + index[firstEntry + BUCKET_WAYS - 1];
-        }
-        for (int entry = firstEntry; depth == 1 && entry < firstEntry + BUCKET_WAYS && index[entry] != 0; entry++) {
-            if ((int) (index[entry] >> 32) == groupId.hashCode()) {
-                int slot = (int) index[entry] - 1;
-                ByteBuffer chunk = chunks.get(slot / CHUNK_SLOTS);
-                int offset = slot % CHUNK_SLOTS * SLOT_BYTES;
-                return chunk.get(offset) + chunk.get(offset + SLOT_BYTES / 2) + chunk.get(offset + SLOT_BYTES - 1);
-            }
-        }
-        return 0;
-    }
-
     void clearHeaders() {
         Arrays.fill(index, 0);
         slotCount = 0;

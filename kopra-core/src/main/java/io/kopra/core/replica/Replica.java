@@ -81,11 +81,6 @@ public final class Replica {
     @Nullable
     Replica newerDirty;
 
-    final int groupHash;
-
-    @Nullable
-    Replica nextInChain;
-
     long nextVisitNanos;
     long evictionTicket;
 
@@ -103,7 +98,6 @@ public final class Replica {
 
     Replica(String groupId, int shard, int site) {
         this.groupId = groupId;
-        this.groupHash = groupId.hashCode();
         this.shard = shard;
         this.site = site;
     }

@@ -50,7 +50,7 @@ public final class ReplicaCache {
     private final NodeRuntime runtime;
     private final Topology topology;
     private final BatchWriter batches;
-    private final ReplicaTable replicas = new ReplicaTable();
+    private final Map<String, Replica> replicas = new HashMap<>();
     private final Map<String, List<Consumer<Replica>>> loadingGroups = new HashMap<>();
     /** Every cached replica that is not being evicted, in second-chance order. */
     private final TicketQueue<Replica> evictionQueue = new TicketQueue<>();
@@ -60,7 +60,6 @@ public final class ReplicaCache {
 
     private final DirtyList dirtyReplicas = new DirtyList();
     private final HeaderCache headers;
-    private final Prefetcher prefetcher;
 
     private final ArrayDeque<Replica> changedReplicas = new ArrayDeque<>();
     private final List<Replica> requestedWriteBacks = new ArrayList<>();
@@ -82,7 +81,6 @@ public final class ReplicaCache {
         this.batches = batches;
         headers = new HeaderCache(
                 HEADERS_PER_CACHED_GROUP * runtime.settings().capacity().maxCachedGroups());
-        prefetcher = new Prefetcher(replicas, headers);
         behindCounts = new long[topology.getShardMap().getShardsCount()];
         recovered.behindCounts().forEach((shard, count) -> behindCounts[shard] = count);
         for (Replica replica : recovered.dirtyReplicas()) {
@@ -107,14 +105,9 @@ public final class ReplicaCache {
         return waitingActionCount > MAX_WAITING_ACTIONS;
     }
 
-    /** Announces groups that are about to be looked up, which makes that faster and changes nothing. */
-    public void prefetchGroups(List<String> groupIds) {
-        prefetcher.prefetchGroups(groupIds);
-    }
-
     /** Returns the group's replica if that needs no store read. */
     public @Nullable Replica findReplica(String groupId) {
-        Replica replica = replicas.findReplica(groupId);
+        Replica replica = replicas.get(groupId);
         if (replica != null) {
             replica.isReferenced = true;
             return replica;
@@ -169,7 +162,7 @@ public final class ReplicaCache {
         BitSet idleShards = (BitSet) shards.clone();
         idleShards.andNot(droppingShards);
         loadingGroups.keySet().forEach(groupId -> idleShards.clear(topology.computeShard(groupId)));
-        List<Replica> candidates = replicas.listReplicas().stream()
+        List<Replica> candidates = replicas.values().stream()
                 .filter(replica -> shards.get(replica.getShard()))
                 .toList();
         candidates.stream().filter(Replica::isPinned).forEach(replica -> idleShards.clear(replica.getShard()));
@@ -179,7 +172,7 @@ public final class ReplicaCache {
         for (Replica replica : candidates) {
             if (idleShards.get(replica.getShard())) {
                 dirtyReplicas.removeReplica(replica);
-                replicas.removeReplica(replica);
+                replicas.remove(replica.getGroupId());
             }
         }
         idleShards.stream().forEach(shard -> {
@@ -199,7 +192,7 @@ public final class ReplicaCache {
     }
 
     private void insertReplica(Replica replica) {
-        replicas.addReplica(replica);
+        replicas.put(replica.getGroupId(), replica);
         replica.isCold = replica.lastSequence <= batches.getAgedSequence();
         queueForEviction(replica, runtime.getNowNanos());
     }
@@ -357,7 +350,6 @@ public final class ReplicaCache {
         if (!isDue) {
             return;
         }
-        prefetcher.prefetchHeaders(coldReplicas);
         for (Replica replica : coldReplicas) {
             if (hasFinishedWrite(replica) && evictionQueue.removeElement(replica.evictionTicket)) {
                 replica.isReferenced = false;
@@ -416,7 +408,7 @@ public final class ReplicaCache {
                 queueForEviction(replica, nowNanos);
             } else if (isStored(replica)) {
                 evictionQueue.removeFirst();
-                replicas.removeReplica(replica);
+                replicas.remove(replica.getGroupId());
             } else if (canWriteBack) {
                 evictionQueue.removeFirst();
                 startEviction(replica);
@@ -435,7 +427,7 @@ public final class ReplicaCache {
 
     private void finishEviction(Replica replica) {
         if (isStored(replica) && !replica.isReferenced && !replica.isPinned() && !replica.isChanged) {
-            replicas.removeReplica(replica);
+            replicas.remove(replica.getGroupId());
         } else {
             queueForEviction(replica, runtime.getNowNanos());
         }

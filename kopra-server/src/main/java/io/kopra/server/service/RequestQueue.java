@@ -45,7 +45,6 @@ public final class RequestQueue {
 
     private final EventLoop loop;
     private final BiConsumer<Call, Consumer<Response>> callHandler;
-    private final Consumer<List<Call>> prefetcher;
     private final RequestMetrics metrics;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean isDraining;
@@ -57,12 +56,7 @@ public final class RequestQueue {
     private final RateThreshold requestRate = new RateThreshold(MIN_BUSY_REQUESTS_PER_SECOND);
 
     /** {@code callHandler} runs on the event loop, and responds exactly once, on the event loop. */
-    public RequestQueue(
-            EventLoop loop,
-            BiConsumer<Call, Consumer<Response>> callHandler,
-            Consumer<List<Call>> prefetcher,
-            RequestMetrics metrics) {
-        this.prefetcher = prefetcher;
+    public RequestQueue(EventLoop loop, BiConsumer<Call, Consumer<Response>> callHandler, RequestMetrics metrics) {
         this.loop = loop;
         this.callHandler = callHandler;
         this.metrics = metrics;
@@ -152,7 +146,6 @@ public final class RequestQueue {
             queuedBytes.addAndGet(eventBytes);
             long queuedNanos = System.nanoTime();
             loop.submitEvent(Priority.CLIENT, () -> {
-                prefetcher.accept(eventCalls);
                 eventCalls.forEach(
                         System.nanoTime() - queuedNanos < MAX_QUEUED_NANOS ? this::runCall : this::refuseCall);
                 queuedBytes.addAndGet(-eventBytes);

@@ -3,6 +3,7 @@ package io.kopra.verify.simulation.cluster;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.StorageEngine;
@@ -44,12 +45,19 @@ final class SimulatedStorage implements Storage {
         try {
             // A batch that was never reported as synced is durable only if this recovery completes.
             SortedMap<Long, WalBatch> replayedBatches = new TreeMap<>();
-            long lastSequence = engine.replayWal(
-                    (sequence, records) -> {
-                        replayedBatches.put(sequence, records);
-                        return replayer.replayBatch(sequence, records);
-                    },
-                    Runnable::run);
+            BatchReplayer recordingReplayer = new BatchReplayer() {
+                @Override
+                public List<StoreWrite> replayBatch(long sequence, WalBatch records) {
+                    replayedBatches.put(sequence, records);
+                    return replayer.replayBatch(sequence, records);
+                }
+
+                @Override
+                public void prefetchBatch(WalBatch records) {
+                    replayer.prefetchBatch(records);
+                }
+            };
+            long lastSequence = engine.replayWal(recordingReplayer, Runnable::run);
             replayedBatches.forEach(machine.getData()::recordDurableBatch);
             machine.getData().checkRecoveredSequence(lastSequence);
             return lastSequence;

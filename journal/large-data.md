@@ -96,7 +96,13 @@ evicted the store's files from the page cache every second, and added what `finc
 harsher than a limit, which would keep the busy blocks: the node kept 64 to 69% of its in-memory figure, against 85% and more before.
 
 My first try, with `--node-memory 2048` and 8.3 GB of data, reached a ratio of only 3.5, because the process was 2.31 GB resident, 7% over its setting.
-With 1400 it was 1.68 GB, 14% over. Both had done a bulk load in the same process. I did not look for the excess.
+With 1400 it was 1.68 GB, 14% over. Both had done a bulk load in the same process.
+
+A later run looked for the excess, with `--node-memory 1400`, native memory tracking, a bulk load of 3 GB and a minute of `mail`. The process had
+1,453 MiB, 4% over. The heap had its 630 MiB and the store a budget of 420, which leaves 350 for the rest. The rest was about 165 MiB of the JVM's own
+(collector, code, classes), 108 MiB of direct buffers, and 142 MiB that malloc had kept and `System.trim_native_heap` returned. Nothing suggested a leak: that part
+shrinks less than the setting does, and a fixed quarter is too little for it at this size. I left the split alone, since every
+published figure depends on it and the setting is not a limit.
 
 ## Large commits
 

@@ -100,6 +100,11 @@ My wrong guesses:
 
 - I took the 16 MiB window to be a connection's. gRPC refills that one at once, so each stream can hold 16 MiB.
 - The first version counted the frames' bytes, and direct memory still ran out before the count reached 128 MiB. A frame is a slice of
-  a larger buffer. Client connections now copy each DATA frame; the cost of that copy was not measured.
+  a larger buffer. Client connections now copy each DATA frame.
 - A call stopped counting its responses when it was ready, which meant under 1 MiB unsent, for each stream. Ready now means empty.
 - Closing a connection made gRPC log 250,000 lines of stack traces on the I/O thread. Its records are now limited to ten a second.
+
+The benchmarks use an admin certificate, which is not metered. So I built a node that meters those too. In a profile of `mail` at 3,000 a
+second, measuring and copying had 46 of the I/O thread's 3,200 samples (1.4%), and the callback of a ready call, which every role pays, had 12.
+Alternating runs at 6,000 a second on shared cores were too noisy to show that: 8.6, 7.3, 9.2 and 8.3 s of that thread metered, the first of them
+cold, against 7.0, 7.3, 7.5 and 7.2 s.

@@ -54,9 +54,21 @@ holds 4 MiB of batches while 16 threads read their headers into the block cache.
 | **With it**, interleaved with those | 13.3, 10.2, 14.1, 9.4, 7.5, 9.6, 10.3 |
 
 That is still over 10 s in four of seven. The replaying thread no longer waits for the disk: half of its time is the second, cached get
-of each header, and a third is parsing, both on a cold JVM. Handing it the prefetched header would save the first, but that header
-is stale if the replay has dropped its shard meanwhile, and I did not build it. The store was written with merges of eight runs
+of each header, and a third is parsing, both on a cold JVM. The store was written with merges of eight runs
 (compaction.md); how much of the 20 s is due to that was not measured.
+
+Since d8cc911 the prefetching threads hand over the replica itself. That would be stale if the replay had dropped its shard meanwhile, so the replay
+reads such a shard's groups again. A new crash of the same kind (2.2 GB, killed just before a flush) was started in rotation, on four vCPUs that nothing else used:
+
+| Build | Seconds to `/ready` |
+|---|---|
+| 8fe124b | 5.9, 8.7, 8.9, 10.7, 9.1 |
+| **With the hand-over** | 5.3, 8.1, 7.9, 8.4, 8.9 |
+| Without it, with a trained cache | 5.8, 7.2, 7.1 |
+
+It gains 0.6 s in the median pair, and not the half that the profile suggested. Most of the earlier miss was the shared processors. The first round
+spent 2.5 to 3.5 s in the kernel and the later ones 6 to 11 s, for the same reads; I take that for the first touch of memory on this virtual machine.
+The simulator did not run the prefetch at all until the audit noticed (audit.md).
 
 A failure of `ProcessKillTest` at this point was an older fault. Its writer drops the `DataDirectory` object, and a garbage collection then
 closed the lock's channel, which a forced collection reproduced. A node always kept its reference. The class now keeps locked channels reachable.

@@ -250,7 +250,7 @@ at least 16 cores, and record their CPU and steal time.
 | `mail-write` | The central site applies every commit, 30,000 a second on each node. The busiest such machine used 335% of 400, and G1 paused it 16 times a minute for 70 ms. The generators were near their limit too |
 | 300,000 on two-core servers | The machines are saturated, and so were the four generators. A second run, on 5 million groups with 48b333e, gave 37% |
 | 75,000 on 50 two-core servers | 98.5% in most seconds, but 84% in all, with two stalls of 3 s. One generator ran the whole rate on one thread; the stalls were not traced |
-| 1,000 and 100 processes | Every process compiles the same code, so the machines stay saturated for minutes. The first call of a procedure then ran past its 1 s limit, which ended three loads of the 1,000 and one of the 100 |
+| 1,000 and 100 processes | Every process compiles the same code, so the machines stay saturated for minutes. The first call of a procedure then ran past its 1 s limit, which ended three loads of the 1,000 and one of the 100. On 12 cores and d4cacb9 the 100 kept 97.5 and 98.4%, and took 3.2 to 5.2 cores when idle in their first three minutes. On 28 vCPUs with a trained cache, a8d266a kept 92% in the first 15 s of its warm-up and over 99.6% from 30 s on. More cores, the cache and the newer build were not timed apart |
 | 250 machines | Seconds at 99% alternate with plateaus at 80 to 88%. Not profiled at that size; [five such servers](#one-core-servers) point to the JIT compiler |
 
 ## Builds
@@ -259,7 +259,7 @@ at least 16 cores, and record their CPU and steal time.
 |---|---|
 | 40 million groups, the cut; 5, 10 and 25 servers | 56c7147, with the longer batch interval in the client, except in the first of each pair of runs at 5 and 10 |
 | 50 two-core servers on 5 million groups, the power losses, 1,000 processes | 48b333e |
-| `mail-write`, 250 machines, 100 processes | d4cacb9 |
+| `mail-write`, 250 machines | d4cacb9 |
 | Five one-core servers | 4527150 |
 | Old against new on 25 servers | 879dd19; 9421d41 with the experiment's switch at its defaults, before the limit of 32 messages |
 

@@ -59,5 +59,9 @@ unless it has a trained cache ([cold-start.md](cold-start.md)).
 - **The successor does double work** for the whole outage, since the latency budget names it. Its loop went from 0.40 to 0.54 of a core,
   and 0.75 at the peak of the failover. Most of the extra is elections and reads that ask a majority. So I expect that a cluster at its full
   peak cannot lose a site and stay in budget. Only half of the peak was measured.
+- **At the full peak it cannot.** With one node per site and `mail` at 104,000 a second, on a machine that held 100,000 at 98.9%, the successor's loop went from 0.62
+  core to saturation, the other three to 0.78, and 54% were in budget. Its profile had the same shape as without a failure; there was only more of everything. In each second it took 40,000
+  requests, led 7,900 commits, asked a majority for 7,100 reads and ran 2,100 elections. By that profile the two options below would save 7 to 8% of the loop, and a
+  third is needed. The rest is the neighbor's users, whom the workload sends to this one site.
 - Not built: asking only the nearest majority for a read, and leaving the farther witness out during an outage. The first saves one reply in
   three. The second would make a second failure cost a fetch for every group.

@@ -189,5 +189,7 @@ row-cache.md, compaction.md, retirement.md, several-loops.md, cold-start.md and 
 - Seven of `mail-write`'s ten intervals were over 98.7%, and one was 86%. The host stole time in that run; I did not show that this was the cause.
 - With site c dark at 104,000 a second, 72.5% were in budget, against 83.6% in a longer cut at bff19e9, where 1,307 calls failed; now none did.
   The successor's loop was at 0.93 of a core, and is the limit.
-- Light-load `mail` writes took Q + 4.2 ms just after that outage, and Q + 2.0 on a new cluster earlier. Not traced.
-- Not run: 300,000 a second on this commit, and an alternation with 879dd19.
+- Light-load `mail` writes took Q + 4.2 ms just after that outage, and Q + 2.0 on a new cluster earlier. I suspected the pacing changes. A
+  repetition on a slower machine showed two other causes. The returned site was still taking its groups back, at 670 elections a second, which keeps its
+  loop at the paced 1,000 iterations a second: Q + 4.8 to 5.5 ms then, against Q + 3.5 to 4.4 before the outage. And each of those runs had a new generator
+  with 4 s of warm-up, whose reads took 1.65 ms at 200 a second and 1.0 ms at 1,000.

@@ -42,7 +42,16 @@ Keeping other threads away gains little, and would need control over the whole m
 **A wrong guess:** I first confined each whole process to three or four vCPUs. In one turn that saved 12% and in the other nothing, and only 74% and 14% of the
 transactions were in budget. The loop then waits behind the node's other threads.
 
-QUIET_RESULTS
+On the quiet 32-vCPU machine, with a trained cache and 200,000 groups, three rounds of 20 s in rotation at de0e89e. Each cell is transactions per core-second and the share in budget.
+
+| Pinned threads | `mail` at 150,000 a second | `mail-write` at 36,000 a second |
+|---|---|---|
+| 0 | 13,611, 96.0%; 14,119, 98.1%; 14,638, 97.3% | 4,570, 99.1%; 4,777, 98.7%; 5,037, 99.4% |
+| **3** | 15,720, 99.2%; 14,816, 98.5%; 17,129, 99.7% | 5,162, 99.2%; 4,575, 98.1%; 5,240, 99.5% |
+| 5 | 15,549, 99.1%; 14,267, 97.7%; 16,206, 99.5% | 4,798, 98.3%; 4,637, 99.1%; 5,188, 99.8% |
+
+Three threads gain 15, 5 and 17% for `mail`. For `mail-write` it is 13, -4 and 4%, which is no clear gain: that workload has no workers, and two fifths of its time is in the store.
+Five are no better than three. With ten nodes on that machine, two pinned threads each made it worse, in one run while the host stole two cores.
 
 ## Decision
 

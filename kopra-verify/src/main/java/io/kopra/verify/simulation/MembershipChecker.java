@@ -53,7 +53,7 @@ final class MembershipChecker {
 
     /** A lost disk during a move can leave the system shard all its data but too few voters. That needs the operator. */
     private void recoverSystemShardIfStuck(ShardMap shardMap) {
-        List<Integer> lostIds = cluster.getMembership().listLostMemberIds();
+        List<Integer> lostIds = cluster.getMembership().listLostMemberIds(shardMap);
         MembershipChange change = MembershipChange.newBuilder()
                 .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds))
                 .build();

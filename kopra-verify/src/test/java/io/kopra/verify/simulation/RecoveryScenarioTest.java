@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.verify.simulation.cluster.MembershipHistory;
 import io.kopra.verify.simulation.cluster.SeededRandom;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -80,7 +81,8 @@ class RecoveryScenarioTest {
     }
 
     private void declareLostMembers() {
-        List<Integer> lostIds = script.cluster.getMembership().listLostMemberIds();
+        MembershipHistory membership = script.cluster.getMembership();
+        List<Integer> lostIds = membership.listLostMemberIds(membership.getLatestMap());
         int site = SITES.stream()
                 .filter(candidate -> script.getMachine(candidate).getData().getMemberId() != 0)
                 .findFirst()

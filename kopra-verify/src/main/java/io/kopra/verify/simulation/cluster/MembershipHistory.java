@@ -55,16 +55,16 @@ public final class MembershipHistory {
         lostMemberSites.remove(memberId);
     }
 
-    /** Returns the members that have lost their data, and are still in the latest map. */
-    public List<Integer> listLostMemberIds() {
+    /** Returns the members that have lost their data, and are still in {@code shardMap}. */
+    public List<Integer> listLostMemberIds(ShardMap shardMap) {
         return lostMemberSites.keySet().stream()
-                .filter(memberId -> ShardRecords.findMemberById(getLatestMap(), memberId) != null)
+                .filter(memberId -> ShardRecords.findMemberById(shardMap, memberId) != null)
                 .toList();
     }
 
     /** Returns whether a majority of the sites would still hold all their data after a loss in {@code site}. */
     public boolean toleratesLoss(int site) {
-        List<Integer> unreplacedIds = listLostMemberIds();
+        List<Integer> unreplacedIds = listLostMemberIds(getLatestMap());
         lostMemberSites
                 .entrySet()
                 .removeIf(lost -> !unreplacedIds.contains(lost.getKey())

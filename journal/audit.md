@@ -125,7 +125,7 @@ and nine campaigns on the commits before it had had none.
 
 **The same seeds on e46ceb2**, with those fixes, had no wrong result and five stalls. Four (1023236, 1044236, 1097413, 1098216)
 were a join that never ended. That was a regression in 2c30269: a listing stopped counting when its source's site moved to another
-member, and that site was not asked again. I had read that change and missed it. 4fdc9fe fixes all four; it has no scripted test. The fifth, 1050487, is an election livelock:
+member, and that site was not asked again. I had read that change and missed it. 4fdc9fe fixes all four; its scripted test came later, in bc3dca0. The fifth, 1050487, is an election livelock:
 two sites took one group from each other for 1,600 rounds, in a cluster with no fault left. It is open.
 
 In its trace, the committed placement has the full sites a and b, and the tail makes c the home. `LeaderChoice.canTakeBack` uses
@@ -204,7 +204,7 @@ It found no difference, in 58,784 writes and 490,541 reads on the separate machi
 
 ### The final check of 38c9731
 
-`docs/guarantees.md` has the totals. The build was that of 7619173, which differs only in documents. The runs on real processes
+`docs/guarantees.md` at 4527150 has the totals. The build was that of 7619173, which differs only in documents. The runs on real processes
 had no violation at the first attempt, and no node stopped by itself.
 
 **Seed 4008498** reported `convergence`, and the check was wrong. In a cluster of one site, an outbox clean-up committed 4 ms before
@@ -218,7 +218,7 @@ as 0. That is also `NO_MEMBER`, the voter of a site that is joining, so the node
 and the three runs pass. The other seeds were not run again: the change affects no run in which this check did not fail.
 
 **The seeds that once failed** (1050487, 1023236, 1044236, 1097413, 1098216, 1053938, 1020252, 1002344, 3108098, 1486, 6137) pass.
-That shows little: every protocol change gives a seed another run. Their scripted tests are the evidence, and 4fdc9fe still has none.
+That shows little: every protocol change gives a seed another run. Their scripted tests are the evidence; that of 4fdc9fe was added in bc3dca0.
 
 **Broken builds**, each with seeds 1 to 20 and a three-site campaign of 70 s:
 
@@ -239,3 +239,63 @@ Frames and responses are paced only on a busy node, which the default campaign n
 operations a second, and `bench mail` at 5,500, are above the 1,000 requests a second for each node at which responses are paced. I did
 not count paced frames. One test followed that pacing's redesign: `PacingScenarioTest` now bounds the median gap at half the
 load, where it bounded every gap. That is looser, because a frame now leaves early once 32 messages wait. It checks no promise.
+
+## The fourth audit
+
+By a fourth model, which wrote none of the product. It read every product change from 38c9731 to dfff658, and the warnings, limits
+and Javadoc again.
+
+| Finding | Result |
+|---|---|
+| A client outlived its cluster, which was wiped and initialized again with the same addresses and certificates. Its watch, at position 3, skipped the new cluster's positions 1 to 3 with no error. Its snapshot reads failed until the group passed position 3, and it ignored the new cluster's maps | Fixed in 00c811b: a batch names its cluster. The same program now gets `PERMISSION_DENIED` for reads and writes, and its watch fails. Clients that send no `cluster_id` are a listed limit |
+| The simulator never called `prefetchBatch`: it wrapped the replayer in a lambda, which kept the interface's empty default. That was harmless while a prefetch only warmed a cache, but since d8cc911 the replay uses its results | Fixed in fae75c0. A build whose prefetcher returns empty replicas passed 20 seeds before, and fails 16 of 20 now. One that ignores dropped shards fails 1 of 300 |
+| A three-site campaign of 70 s also passes the build with empty replicas. A campaign has no planned stop and writes little, so its nodes seldom restart with stored headers | Not changed; a SIGTERM fault is the missing piece. A rolling restart followed by kills stops all three nodes of that build, so the final check has SIGTERM before its kills and power losses |
+| The connection limits of 31814dd apply only to client certificates, and every campaign and benchmark uses an admin's | One recorder and the sorted-map program used a client certificate in the upgrades and on the separate machines. The logs from those machines report no closed connection |
+| Seven promises had a test and no row in `docs/guarantees.md` | Added |
+
+My first verdict on the surviving client was to document it, because the five promises hold within one cluster and every disk had been
+lost. The lead fixed it instead, and was right: that is the documented way to restore a backup, and the watch gave a wrong result.
+
+Read with no fault found:
+
+- **Prefetched replicas.** A replay changes stored headers and entries only by dropping a shard, and then ignores what was prefetched for
+  that shard. A record that is skipped leaves its replica unchanged, and a changed one is found among the dirty replicas first.
+- **The rate limit on marking lagging replicas.** Its state is in `Activity`, whose loss only allows an earlier query. The call that
+  it suppresses is retried by its client.
+- **Closing a client connection.** The client takes it for a lost response, so a commit in flight is resent with its id.
+- **Pinning.** It changes only where threads run.
+
+The call table now counts a request's decoded size. On a heap under about 640 MiB, a request near the limit of 1,000,000 fields can be
+above the table's limit by itself, and is then admitted only while the table is empty. That is a refusal, found by reading and not tried.
+
+`duplicates` lists 232 pairs, of which three are literal: the options of `get` and `scan`, and two test helpers. The changes since
+38c9731 added none when I ran it, at d8cc911. Members that are named only once are public API, JSON properties, overrides or test hooks.
+
+### The final check of dfff658
+
+`docs/guarantees.md` has the totals. The runs on real processes had no violation at the first attempt, and no node stopped by itself.
+
+**Seed 5020718** reported `membership convergence`, and the simulated operator was wrong. Site d was being rebuilt when a lost its disk.
+Map 6, which made d a voter and replaced a, was committed, but only b adopted it, and b's disk was then wiped. That left two voters
+of five in map 5, which needs `kopra node recover`. The operator acted on map 5 but listed the lost members by map 6, so it named only b
+and saw no need. Since 417cafd it lists them by the map that it sees. The unchanged product then recovers in that run, and loses
+no commit. The lead had read the trace the same way, and reviewed the change. Seeds 5,000,001 to 5,060,000 ran before it, and
+5,100,001 to 5,160,000 after.
+
+**Broken builds**, each with seeds 5,000,001 to 5,000,020 and a three-site campaign of 70 s:
+
+| Broken rule | Failing seeds | Campaign |
+|---|---|---|
+| Local reads at any full replica, without leases | 18, `stale read` | `REAL_TIME_ORDER` 8, `READ_POSITION` 8 |
+| No majority | 20, `commit without majority` | `MAJORITY` 22, `DURABILITY` 2, and four other kinds |
+| No deduplication | 20, `exactly once` or `refused commit` | `EXACTLY_ONCE` 374, and three other kinds |
+| A stale base is merged | 13, `base position` | `BASE_POSITION` 416, and six other kinds |
+| No high-water mark | 7, `queue exactly once` | `QUEUE` 89 |
+| No wait for readers | 18, `commit rule` | Not run |
+| Writes leave cached ranges stale | None: the simulator has no row cache | `COMMITTED_PREFIX` 349, `NO_CRASH` 3 |
+
+The sorted-map program found no difference in 36,073 writes and 303,516 reads on the separate machines, or in 19,291 writes and 161,030
+reads in the upgrades. On the separate machines, `MAJORITY` again covers only the two partitions into three sides.
+
+I ran the first 24 campaigns four at a time on eight cores, which was too few. Nodes restarted slowly, so only 27% of the writes committed,
+and the 24 had only 45 disk and membership faults, each of which waits for the last one's repair. Eight more, on 26 cores, committed 56% and had 40.

@@ -11,8 +11,9 @@ import java.util.logging.Logger;
 
 /**
  * Keeps each of a node's busiest threads on a CPU of its own, where it finds its code and data still cached when it
- * wakes. That saves about a tenth of the node's CPU time. It is off by default, because two nodes that name the same CPU
- * would queue for it beside idle ones. Turn it on where nothing else pins threads to those CPUs (journal/pinning.md).
+ * wakes. That saves a fifth of the I/O thread's CPU time, and up to a sixth of the node's. It is off by default, because
+ * two nodes that name the same CPU would queue for it beside idle ones. Turn it on where nothing else pins threads to
+ * those CPUs (journal/pinning.md).
  */
 public final class ThreadPinner {
     /** The first letters of each thread's name, as far as Linux keeps them, in the order of the configured CPUs. */

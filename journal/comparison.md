@@ -57,3 +57,35 @@ which would be 3.4 times; the two did not share a machine.
 It chooses the client's site independently of the mailbox. A store with one leader does not care, but Kopra forwards four
 in five reads and commits, which costs two more frames each and a round trip. I left that unchanged, because a driver that
 knows about homes would no longer be the same driver.
+
+## The third series
+
+All four stores ran on one machine within 20 minutes, with Kopra at bc3dca0 and a trained cache. Steal time was at most 0.03 cores.
+
+| Store | Peak runs | Sweep, by client count |
+|---|---|---|
+| Kopra | 4,356, 5,222, 4,560 | 3,492, 4,411, 3,795 |
+| etcd, `GOGC=1000` | 1,419, 997, 1,414 | 1,463, 1,681, 1,488, 1,689 |
+| MongoDB | 247 | 244, 201, 228, 235 |
+| Cassandra | 180 | 174, 206 |
+
+The ratio of the medians is 3.2, and that of the best steps 3.1. Five times etcd is 7,070, which is 92% of Kopra's roofline.
+
+The second series' 3,143 (against etcd's 1,016) was far below `kopra bench`. This 4,560 is 7% below the 4,891 of short `kopra bench` runs on another
+machine, so most of that gap was the machine and the missing cache; I did not separate the two. Two variants followed, with 8,000 clients and two steps of 15 s:
+
+| Variant | Commits per core-second | Commits a second | Steal, cores |
+|---|---|---|---|
+| Every client at its mailbox's home | 4,848, 4,754 | 52,023, 49,879 | 0.2, 0.4 |
+| Kopra's default heap, not the script's 8 GiB | 3,806, 4,001 | 36,264, 37,526 | 1.5, 1.8 |
+
+I expected forwarding to explain much more than these 5%, which are inside the range of the peak runs. The steal time makes the second variant
+inconclusive, so the script keeps its heap.
+
+The driver gives every store the same rows, retries, cores and rule for choosing the client count. The differences that remain:
+
+- For Kopra: three full copies against five. Five copies cost a third in the first series, and were not run again. An error costs etcd CPU
+  and counts as no commit, but its step without errors gave 1,463, so that changes little.
+- Against Kopra: only it uses TLS, and its clients ignore homes.
+- 5% of Kopra's attempts and 2 to 4% of etcd's abort, because 8,000 clients share 100,000 mailboxes.
+- With 12,000 clients Kopra again had a p99 of 3.5 s and lower throughput, now without steal time. Not profiled.

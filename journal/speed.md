@@ -193,3 +193,42 @@ row-cache.md, compaction.md, retirement.md, several-loops.md, cold-start.md and 
   repetition on a slower machine showed two other causes. The returned site was still taking its groups back, at 670 elections a second, which keeps its
   loop at the paced 1,000 iterations a second: Q + 4.8 to 5.5 ms then, against Q + 3.5 to 4.4 before the outage. And each of those runs had a new generator
   with 4 s of warm-up, whose reads took 1.65 ms at 200 a second and 1.0 ms at 1,000.
+
+## The runs at dfff658
+
+docs/performance.md has the tables. Each group of runs had a new 32-vCPU machine, so only figures inside one rotation compare well.
+
+**Against earlier builds**, in rotation, 4527150 with its cache is 16% (`mail`) and 20% (`mail-write`) above 879dd19, and 66% and 88% above
+`baseline`, which was outside the budget. The ranges do not overlap. Against 879dd19, `mail` gained most in the workers (161 against 220% of a core), then in
+RocksDB's threads (54 against 84) and I/O (150 against 179); the loops did not change (278).
+
+**The five-minute runs**, with threads in percent of a core over all nodes. The first four shared a machine, and so did the last two.
+
+| Run | Per core-second, in budget | Loop, I/O, WAL, apply, workers, RocksDB | Loop of c | Pauses of c, mean and longest ms |
+|---|---|---|---|---|
+| `mail`, 145,000, pinned | 13,328, 98.35% | 314, 155, 49, 121, 295, 128 | 77 | 11, 20 |
+| `mail-write`, 34,000, pinned | 4,644, 98.97% | 234, 121, 47, 124, 4, 184 | 61 | 10, 21 |
+| `mail`, 130,000 | 13,391, 99.73% | 293, 156, 46, 106, 252, 98 | 70 | 10, 16 |
+| `mail-write`, 32,000 | 3,727, 53.86% | 317, 146, 53, 142, 5, 162 | 74 | 13, 30 |
+| `mail-write`, 30,000 | 4,255, 99.59% | 211, 130, 44, 109, 4, 192 | 53 | 8, 17 |
+| `mail`, 135,000, pinned | 13,786, 99.60% | 290, 145, 47, 112, 252, 109 | 71 | 11, 21 |
+
+**The long runs do not confirm the gain of pinning.** In 20 s runs in rotation, three pinned threads gave `mail` +15, +5 and +17%, and `mail-write` +13, -4 and
++4%; five gave no more. I expected the 15,720 and 17,129 of those runs to meet the target over five minutes. On a million groups the workers cost 1.9 to 2.0% of a core
+for each thousand transactions a second, not 1.1 to 1.3, and RocksDB's threads 0.8 to 0.9, not 0.5 to 0.6. Pinned and default then differ by 0 and 3%, at different rates.
+
+**The failed `mail-write` run** at 32,000 a second is not explained.
+
+- Its 30 s intervals were 13, 41, 13, 4, 25, 46, 99.7, 99.8, 99.2 and 98.0% in budget. 102,983 transactions failed, with 183,131 refusals and 170,409 hedges. The other `mail-write` runs had none.
+- Site c's WAL syncs took 0.9 ms on average and 54 ms in the worst second, against 0.6 to 0.7 and 1.4 to 1.6. Its loop ran 658 iterations a second, not 1,010. Bytes written were not recorded.
+- Pauses averaged 12 to 13 ms, with a longest of 34; the collectors used 7% of a core in all. That is too little for `MaxTenuringThreshold=2` to be the direct cause.
+- The load took 39 s, against 20 and 24. The generator, which does not use the disk, also paused for longer (16 ms on average, against 6 to 7). Steal time was 0.02 cores.
+- So the machine may have been slow for those minutes, in more than its disk; an overload that sustains itself through hedges is not ruled out. A repetition of 120 s on another
+  machine, with default trap limits, gave 3,555 and 99.01% despite 1.2 cores of steal time: pauses of 6 to 7 ms, syncs of 0.7 ms (1.3 in the worst second), 15 hedges, 131 MB/s of WAL.
+
+**Higher rates**, 15 s each at de0e89e. Pinned, with 0.7 to 2.7 cores of steal time: `mail` had 84% in budget at 170,000 a second and 12% at 190,000, and
+`mail-write` 70% at 42,000 and 27% at 48,000. Two nodes per site had 78% at 220,000, 36% at 260,000 and 0.2% at 300,000; with two pinned threads each and 2 cores of steal time, none at any of those rates.
+I suspected the generator's pauses of 125 ms at 300,000. ZGC removed them, and 2.9% were in budget. 9790ed3 once served all 300,000 with 52% in budget, and 160,000 on one node per site with
+99.2%, where this commit's step at 150,000 had 90%. Those were other machines and the builds were not alternated, so a regression at saturation is not ruled out.
+
+Three nodes per site, at e46ceb2: `mail` gave 4,373 per core-second at 60,000 a second (99.95%), and `mail-write` 1,700 at 18,000 (98.68%).

@@ -11,9 +11,8 @@ from matplotlib.ticker import StrMethodFormatter
 DIRECTORY = Path(__file__).parent
 SLACK_MS = 25
 TARGET_PERCENT = 99
-CUT_SECOND = 8
-HEAL_SECOND = 43
-CATCH_UP_END_SECOND = 71
+CUT_SECOND = 5
+HEAL_SECOND = 35
 
 
 def read_columns(file_name: str) -> dict[str, list[float]]:
@@ -47,25 +46,26 @@ def draw_load_plot() -> None:
         for percentile, style in (("p99", ".--"), ("p50", ".-")):
             axes.plot(rates, columns[f"{prefix}_{percentile}_ms"], style, color=color, label=f"{label}, {percentile}")
     axes.axhline(SLACK_MS, color="gray", linestyle=":", label="Budget")
-    axes.legend(loc="lower right", ncols=3)
+    axes.legend(loc="upper left")
     figure.savefig(DIRECTORY / "load.png")
 
 
-def draw_site_failure_plot() -> None:
-    columns = read_columns("site-failure.csv")
+def draw_site_failure_plot(rate: int, catch_up_seconds: int) -> None:
+    columns = read_columns(f"site-failure-{rate}.csv")
     seconds = columns["second"]
     figure, axes = create_figure(
-        "mail at 104,000 a second through a site failure", "Seconds", seconds, columns["within_budget_percent"]
+        f"mail at {rate:,} a second through a site failure", "Seconds", seconds, columns["within_budget_percent"]
     )
     for percentile in ("p99", "p50"):
         axes.plot(seconds, columns[f"{percentile}_ms"], label=percentile)
     for panel in figure.axes:
         panel.axvspan(CUT_SECOND, HEAL_SECOND, color="C3", alpha=0.1, label="Site c is cut off")
-        panel.axvspan(HEAL_SECOND, CATCH_UP_END_SECOND, color="C2", alpha=0.1, label="It catches up")
+        panel.axvspan(HEAL_SECOND, HEAL_SECOND + catch_up_seconds, color="C2", alpha=0.1, label="It catches up")
     axes.legend(loc="upper right")
-    figure.savefig(DIRECTORY / "site-failure.png")
+    figure.savefig(DIRECTORY / f"site-failure-{rate}.png")
 
 
 if __name__ == "__main__":
     draw_load_plot()
-    draw_site_failure_plot()
+    draw_site_failure_plot(rate=65_000, catch_up_seconds=12)
+    draw_site_failure_plot(rate=104_000, catch_up_seconds=19)

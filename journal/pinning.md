@@ -51,7 +51,8 @@ On the quiet 32-vCPU machine, with a trained cache and 200,000 groups, three rou
 | 5 | 15,549, 99.1%; 14,267, 97.7%; 16,206, 99.5% | 4,798, 98.3%; 4,637, 99.1%; 5,188, 99.8% |
 
 Three threads gain 15, 5 and 17% for `mail`. For `mail-write` it is 13, -4 and 4%, which is no clear gain: that workload has no workers, and two fifths of its time is in the store.
-Five are no better than three. With ten nodes on that machine, two pinned threads each made it worse, in one run while the host stole two cores.
+Five are no better than three. **The five-minute runs on a million groups did not confirm the gain:** 0 and 3% for `mail`, at different rates and not
+alternated ([speed.md](speed.md#the-runs-at-dfff658)). With ten nodes on that machine, two pinned threads each made it worse, in one run while the host stole two cores.
 
 ## Decision
 

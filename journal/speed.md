@@ -231,4 +231,17 @@ for each thousand transactions a second, not 1.1 to 1.3, and RocksDB's threads 0
 I suspected the generator's pauses of 125 ms at 300,000. ZGC removed them, and 2.9% were in budget. 9790ed3 once served all 300,000 with 52% in budget, and 160,000 on one node per site with
 99.2%, where this commit's step at 150,000 had 90%. Those were other machines and the builds were not alternated, so a regression at saturation is not ruled out.
 
+I then alternated them, with `mail` at 145,000 a second on 150,000 groups for 12 s, default trap limits and no cache. The host was very busy, and the share in budget follows its steal time.
+
+| Build | Per core-second | Loop of c | In budget | Steal time, cores |
+|---|---|---|---|---|
+| 9790ed3 | 10,189; 10,328; 10,254 | 77, 78, 78 | 63, 74, 37% | 4.3, 2.4, 5.5 |
+| dfff658 | 12,706; 11,333; 11,932 | 85, 88, 87 | 98, 56, 82% | 1.6, 4.4, 3.8 |
+
+So the node as a whole is 10 to 25% better, and **its event loop is about 11% busier**, which would lower the rate at which one node saturates. The I/O thread and the workers
+are a quarter to two fifths cheaper. I did not find which commit moved work to the loop.
+
+To see whether hedges sustain an overload, I stopped site c for half of each 0.5 s, for 5 s, under `mail-write` at 32,000 a second. Hedges reached 2,200 a second and
+ended about 4 s after the last pause, and calls failed as `OVERLOADED`. So they did not sustain themselves in that one run. It had 5.7 cores of steal time, and was outside the budget throughout.
+
 Three nodes per site, at e46ceb2: `mail` gave 4,373 per core-second at 60,000 a second (99.95%), and `mail-write` 1,700 at 18,000 (98.68%).

@@ -69,3 +69,18 @@ is scheduled, a request is now queued without a wake-up (`FlushScheduler`). It w
 
 The two were switched every 10 s in one run, four times each. On another machine, in consecutive runs, they were 19,000 against
 10,600 wake-ups, and 1.02 against 0.71 cores.
+
+## A client that outlives its cluster
+
+After a restore into a new cluster at the same addresses, a running client kept its old positions, and its watch skipped changes with no error (audit.md).
+
+| Option | Verdict |
+|---|---|
+| Document that applications must restart | The first proposal. It leaves a wrong result under default settings |
+| The response names its cluster, and the client checks it | Too late for a commit, which has run by then on a base position of the old cluster |
+| A header when the stream opens | A stream can open while its node is still empty, or before the client has a map |
+| A field in each request | It would also serve `Execute` and `Watch`, but every request would carry, parse and forward the id |
+| **A field in each batch** (00c811b) | Chosen. One comparison for each batch |
+
+None of the others was built or timed. The refusal is `PERMISSION_DENIED` without a position, which ends a watch and leaves an earlier copy of a commit
+undecided. Callers that send no id are not protected, nor is a client in the round trip before it gets its first map.

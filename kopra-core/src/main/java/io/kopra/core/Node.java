@@ -17,7 +17,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.membership.ShardRecords;
-import io.kopra.core.membership.startup.Applicant;
+import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.proto.Call;
@@ -48,7 +48,7 @@ public final class Node {
     /** Null once the node runs. */
     private @Nullable RecoveredState recovered;
 
-    private final Applicant applicant;
+    private final JoinRequester joinRequester;
 
     /** Null while the node is empty. */
     private @Nullable StartupCheck startupCheck;
@@ -66,7 +66,7 @@ public final class Node {
         RecoveredState state = Recovery.recoverState(environment.storage());
         recovered = state;
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
-        applicant = new Applicant(runtime, this::becomeMember);
+        joinRequester = new JoinRequester(runtime, this::becomeMember);
         NodeRecord nodeRecord = state.nodeRecord();
         if (nodeRecord != null) {
             if (!nodeRecord.getNodeName().equals(settings.nodeName())) {
@@ -145,7 +145,7 @@ public final class Node {
         } else if (startupCheck != null) {
             startupCheck.receiveFrame(frame);
         } else {
-            applicant.receiveFrame(frame);
+            joinRequester.receiveFrame(frame);
         }
     }
 
@@ -213,7 +213,7 @@ public final class Node {
             status.setMemberId(startupCheck.getNodeRecord().getMemberId())
                     .setWaitingReason(startupCheck.describeWait());
         } else {
-            status.setWaitingReason(applicant.describeWait());
+            status.setWaitingReason(joinRequester.describeWait());
         }
         return status.build();
     }

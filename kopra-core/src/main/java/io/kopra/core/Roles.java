@@ -118,8 +118,8 @@ final class Roles {
                         this::queryApplied,
                         WorkKind.OUTBOX,
                         this::resumeOutbox,
-                        WorkKind.AWAY,
-                        promotion::takeGroupBack));
+                        WorkKind.NON_PREFERRED_LEADER,
+                        promotion::reclaimLeadership));
         reads = new ReadService(context, currentReads, leaderChoice, forwarder, repairer, promotion);
         outboxes = new OutboxDispatcher(
                 new NodeOutboxHost(context, this::submitCall),
@@ -147,7 +147,7 @@ final class Roles {
             case ACCEPT -> acceptor.handleAccept(replica, message.getAccept());
             case ACCEPTED -> {
                 if (message.getAccepted().getHasServedRead()) {
-                    placementPolicy.noteLocalRead(replica, site);
+                    placementPolicy.recordLocalRead(replica, site);
                 }
                 replicator.handleAccepted(replica, site, message.getAccepted());
             }
@@ -162,7 +162,7 @@ final class Roles {
             case SETTLED -> {
                 acceptor.handleSettled(replica, message.getSettled());
                 if (message.getSettled().hasHeld() && site != context.getSite()) {
-                    promotion.takeGroupBack(replica);
+                    promotion.reclaimLeadership(replica);
                 }
             }
             case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site, message.getAppliedQuery());
@@ -195,7 +195,7 @@ final class Roles {
     /** A full site that is down or still reading its backlog would only report that it is behind. */
     private void queryApplied(Replica replica) {
         VoterSet voters = context.getVoters(replica);
-        retention.queryAppliedIfDecidable(replica, voters, grantor.findInformedSites(voters));
+        retention.queryAppliedIfDecidable(replica, voters, grantor.findCaughtUpSites(voters));
     }
 
     private void resumeOutbox(Replica replica) {

@@ -142,12 +142,12 @@ final class RunningNode implements Membership.Host {
             return;
         }
         Peer peer = topology.findPeer(sender.getMemberId());
-        roles.grantor.noteAdoptedMap(sender.getMemberId(), frame.getShardMapVersion());
+        roles.grantor.recordAdoptedMap(sender.getMemberId(), frame.getShardMapVersion());
         if (peer != null && !rollbackGuard.admitFrame(frame)) {
             return;
         }
         if (peer != null) {
-            context.detector().noteFrame(peer);
+            context.detector().recordFrame(peer);
         }
         for (GroupMessage message : frame.getGroupMessagesList()) {
             receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);

@@ -61,14 +61,14 @@ final class ClusterStartup implements AutoCloseable {
     void awaitReady() throws IOException, InterruptedException {
         while (true) {
             ShardMap shardMap = ShardMapReader.fetchShardMap(admin, timeout);
-            if (checkMembers(shardMap.getMembersList(), ClusterStartup::findObstacle)) {
+            if (checkMembers(shardMap.getMembersList(), ClusterStartup::findNotReadyReason)) {
                 return;
             }
             Thread.sleep(POLL_INTERVAL);
         }
     }
 
-    private static Optional<String> findObstacle(NodeStatus status) {
+    private static Optional<String> findNotReadyReason(NodeStatus status) {
         if (status.getState() != NodeState.RUNNING) {
             return Optional.of("is %s: %s".formatted(status.getState(), status.getWaitingReason()));
         }
@@ -79,28 +79,30 @@ final class ClusterStartup implements AutoCloseable {
                 .findFirst();
     }
 
-    /** Returns whether all members answer without an obstacle. Throws if one has exited, or at the deadline. */
-    private boolean checkMembers(List<Member> members, Function<NodeStatus, Optional<String>> findObstacle)
+    /** Returns whether all members answer without an notReadyReason. Throws if one has exited, or at the deadline. */
+    private boolean checkMembers(List<Member> members, Function<NodeStatus, Optional<String>> findNotReadyReason)
             throws IOException {
-        StringBuilder obstacles = new StringBuilder();
+        StringBuilder notReadyReasons = new StringBuilder();
         for (NodeResult<NodeStatus> result :
                 admin.callMembers(members, address -> admin.getStatus(address, CALL_TIMEOUT))) {
             String name = result.member().getNodeName();
             NodeStatus status = result.value();
             if (status == null) {
                 directory.getProcess(name).requireAlive();
-                obstacles.append("%n%s does not answer: %s".formatted(name, result.failure()));
+                notReadyReasons.append("%n%s does not answer: %s".formatted(name, result.failure()));
             } else {
-                findObstacle.apply(status).ifPresent(text -> obstacles.append("%n%s %s".formatted(name, text)));
+                findNotReadyReason
+                        .apply(status)
+                        .ifPresent(text -> notReadyReasons.append("%n%s %s".formatted(name, text)));
             }
         }
-        if (!obstacles.isEmpty() && System.nanoTime() - deadlineNanos > 0) {
+        if (!notReadyReasons.isEmpty() && System.nanoTime() - deadlineNanos > 0) {
             throw new CommandException(
                     "TIMEOUT",
                     "The cluster in %s is not ready after %d s:%s"
-                            .formatted(directory.root(), timeout.toSeconds(), obstacles));
+                            .formatted(directory.root(), timeout.toSeconds(), notReadyReasons));
         }
-        return obstacles.isEmpty();
+        return notReadyReasons.isEmpty();
     }
 
     @Override

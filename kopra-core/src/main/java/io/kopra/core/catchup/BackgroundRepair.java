@@ -94,7 +94,7 @@ public final class BackgroundRepair {
         int indexedKinds = context.replicas().pollIndexedKinds();
         scans.forEach((kind, scan) -> {
             if (kind.isIn(indexedKinds)) {
-                scan.noteAddedKey();
+                scan.recordAddedKey();
             }
             if (scan.tryStartPass() && kind == WorkKind.TAIL) {
                 previousTailCount = tailCount;
@@ -149,7 +149,7 @@ public final class BackgroundRepair {
             case TAIL -> 64;
             case OUTBOX -> 16;
             case RETAINED -> 4;
-            case AWAY -> 2;
+            case NON_PREFERRED_LEADER -> 2;
         };
     }
 
@@ -192,7 +192,7 @@ public final class BackgroundRepair {
             // These get a share above the window, so that a long catch-up does not starve them.
             case TAIL, RETAINED, OUTBOX -> countInFlight() < 2 * pacer.getWindow();
             // An election costs more than a repair and is less urgent, so it waits for the end of a catch-up.
-            case AWAY -> countInFlight() < RepairPacer.MIN_WINDOW / 2 && !backlog.hasWaitingChange();
+            case NON_PREFERRED_LEADER -> countInFlight() < RepairPacer.MIN_WINDOW / 2 && !backlog.hasWaitingChange();
         };
     }
 

@@ -32,7 +32,7 @@ final class WorkIndexScan {
         nextKey = firstKey;
     }
 
-    void noteAddedKey() {
+    void recordAddedKey() {
         mayHaveKeys = true;
     }
 

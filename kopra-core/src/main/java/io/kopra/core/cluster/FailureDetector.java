@@ -158,7 +158,7 @@ public final class FailureDetector {
     }
 
     /** Called before the messages of each frame are handled, so that their replies are sent. */
-    public void noteFrame(Peer peer) {
+    public void recordFrame(Peer peer) {
         peer.hasSentFrame = true;
         peer.isDisconnected = false;
     }

@@ -63,7 +63,7 @@ public final class BacklogReader {
     }
 
     /** Notes that the peer's backlog reaches {@code lastSequence}. Each lease reply does, which also retries a request. */
-    void noteBacklog(Peer peer, long lastSequence) {
+    void recordBacklog(Peer peer, long lastSequence) {
         Source source = getSource(peer);
         source.lastSequence = Math.max(source.lastSequence, lastSequence);
         requestPageIfDue(source);

@@ -38,7 +38,7 @@ public final class ChangeLog {
             String groupId,
             int shard,
             Mark accept,
-            Audience audience,
+            RecipientSites recipients,
             @Nullable Activity activity) {
         int getHeldSites() {
             return activity != null
@@ -71,7 +71,7 @@ public final class ChangeLog {
         for (RecoveredState.LoggedAccept accept : recovered.unsettledAccepts()) {
             int shard = context.topology().computeShard(accept.groupId());
             appendAccept(new RecentAccept(
-                    accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), Audience.EVERY_PEER, null));
+                    accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), RecipientSites.EVERY_PEER, null));
         }
         RecentAccept oldest = recentAccepts.peekFirst();
         settledSequence = oldest == null ? recovered.lastSequence() : oldest.sequence() - 1;
@@ -82,15 +82,15 @@ public final class ChangeLog {
     }
 
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
-    public void addAccept(Replica replica, Mark accept, boolean hasEntries, Audience audience) {
-        int delegatedSites = findDelegatedSites(replica, accept, hasEntries) & ~audience.readerSites();
+    public void addAccept(Replica replica, Mark accept, boolean hasEntries, RecipientSites recipients) {
+        int delegatedSites = findDelegatedSites(replica, accept, hasEntries) & ~recipients.readerSites();
         replica.getActivity().acceptTicket = appendAccept(new RecentAccept(
                 context.batches().getSyncedSequence(),
                 context.getNowNanos(),
                 replica.getGroupId(),
                 replica.getShard(),
                 accept,
-                new Audience(audience.readerSites(), audience.skippedSites() | delegatedSites),
+                new RecipientSites(recipients.readerSites(), recipients.skippedSites() | delegatedSites),
                 replica.getActivity()));
     }
 
@@ -100,7 +100,7 @@ public final class ChangeLog {
     }
 
     /** Notes the leader's report that {@code heldSites} hold {@code accept}, and drops it if no other site needs it. */
-    public void noteHeldAccept(Replica replica, Mark accept, int heldSites) {
+    public void recordHeldAccept(Replica replica, Mark accept, int heldSites) {
         Activity activity = replica.getActivity();
         activity.heldAccept = accept;
         activity.heldSites = heldSites;
@@ -141,7 +141,7 @@ public final class ChangeLog {
                         replica.getGroupId(),
                         replica.getShard(),
                         logEnd,
-                        Audience.EVERY_PEER,
+                        RecipientSites.EVERY_PEER,
                         report)));
     }
 
@@ -181,7 +181,7 @@ public final class ChangeLog {
             for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
                 int site = Integer.numberOfTrailingZeros(sites);
                 StoredLists lists =
-                        SiteSets.contains(accept.audience().readerSites(), site) ? readerLists : backlogLists;
+                        SiteSets.contains(accept.recipients().readerSites(), site) ? readerLists : backlogLists;
                 lists.addChange(voters.getMemberId(site), accept.toListedChange());
             }
         }
@@ -202,7 +202,7 @@ public final class ChangeLog {
     private int findMissingSites(RecentAccept accept) {
         int allSites = SiteSets.of(context.topology().getSiteCount()) - 1;
         return SiteSets.remove(
-                allSites & ~accept.audience().skippedSites() & ~accept.getHeldSites(), context.getSite());
+                allSites & ~accept.recipients().skippedSites() & ~accept.getHeldSites(), context.getSite());
     }
 
     private void storeLists(long sequence) {
@@ -230,7 +230,7 @@ public final class ChangeLog {
             Ballot ballot = accept.accept().getBallot();
             boolean isProposer =
                     ballot.getMemberId() == peer.getMemberId() && ballot.getIncarnation() == peerIncarnation;
-            if (SiteSets.contains(accept.audience().readerSites(), peer.getSite())
+            if (SiteSets.contains(accept.recipients().readerSites(), peer.getSite())
                     && !isProposer
                     && isMissedBy(peer, accept)) {
                 changes.putIfAbsent(accept.groupId(), accept.toListedChange());

@@ -164,7 +164,7 @@ public final class LeaseGrantor {
     }
 
     /** A former voter that knows of its replacement serves no more reads there, so a planned move waits for no lease. */
-    public void noteAdoptedMap(int memberId, long shardMapVersion) {
+    public void recordAdoptedMap(int memberId, long shardMapVersion) {
         FormerGrant grant = formerGrants.get(memberId);
         if (grant != null && shardMapVersion >= grant.shardMapVersion()) {
             formerGrants.remove(memberId);
@@ -177,7 +177,7 @@ public final class LeaseGrantor {
     }
 
     /** Returns the live sites that have processed all their stored lists at this node. */
-    public int findInformedSites(VoterSet voters) {
+    public int findCaughtUpSites(VoterSet voters) {
         return voters.selectSites(peer -> !peer.isSuspected() && !hasUnreadLists(peer));
     }
 

@@ -129,7 +129,7 @@ public final class LeaseHolder {
             return;
         }
         grantor.lastReplyId = Math.max(grantor.lastReplyId, reply.getReplyId());
-        backlog.noteBacklog(peer, reply.getBacklogSequence());
+        backlog.recordBacklog(peer, reply.getBacklogSequence());
         grantor.unprocessedCount = 1;
         boolean isStepScheduled = !unfinishedLists.isEmpty();
         processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));

@@ -83,7 +83,7 @@ public final class PeerRecords {
     }
 
     /** Moves on to the sender's incarnation, if its disk holds all the progress on record. */
-    public void noteConfirmedRestart(Frame frame, PeerRecord confirmed) {
+    public void recordConfirmedRestart(Frame frame, PeerRecord confirmed) {
         PeerRecord.Builder record = getBuilder(frame.getSenderMemberId());
         if (record.getRunId() == confirmed.getRunId()
                 && record.getSyncedSequence() <= confirmed.getSyncedSequence()

@@ -74,12 +74,12 @@ final class OperatorChanges {
         if (member.getState() == state || member.getState() == MemberState.LEAVING) {
             return;
         }
-        Member heir = ShardRecords.findMember(
+        Member successor = ShardRecords.findMember(
                 shardMap,
                 other -> other.getSite() == member.getSite()
                         && !other.equals(member)
                         && other.getState() == MemberState.ACTIVE);
-        if (heir == null && MapPlanner.isRangeOwner(member)) {
+        if (successor == null && MapPlanner.isRangeOwner(member)) {
             throw createRefusal(
                     "Site %s has no other active node to take the shards of %s; add a node first, or replace this one",
                     shardMap.getSites(member.getSite()).getName(), nodeName);

@@ -2,9 +2,9 @@ package io.kopra.core.paxos;
 
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.coordinator.Audience;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
+import io.kopra.core.coordinator.RecipientSites;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Accept;
 import io.kopra.core.proto.Accepted;
@@ -86,7 +86,7 @@ public final class Acceptor {
                 ballot,
                 nextPosition,
                 newEntries,
-                new Audience(accept.getReaderSites(), accept.getSkippedSites()));
+                new RecipientSites(accept.getReaderSites(), accept.getSkippedSites()));
         if (retention.logProgress(replica, accept.getCommitPosition(), accept.getStablePosition())) {
             retention.reportApplied(replica, ballot.getSite());
         }
@@ -118,7 +118,8 @@ public final class Acceptor {
      * Replaces the log from {@code firstPosition} on, and acknowledges it to the ballot's leader, which may be this node.
      * A repeated accept is logged and listed again, so that each acknowledgement follows a listing to the current peers.
      */
-    void acceptEntries(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, Audience audience) {
+    void acceptEntries(
+            Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, RecipientSites recipients) {
         AcceptedEntries.Builder accepted = AcceptedEntries.newBuilder()
                 .setBallot(ballot)
                 .setFirstPosition(firstPosition)
@@ -127,8 +128,8 @@ public final class Acceptor {
         Mark logEnd = replica.getLogEnd();
         boolean hasEntries = !entries.isEmpty();
         context.batches().runAfterSync(computeSyncDelayNanos(replica, ballot.getSite()), () -> {
-            changeLog.addAccept(replica, logEnd, hasEntries, audience);
-            sendAccepted(replica, logEnd, false, audience.readerSites());
+            changeLog.addAccept(replica, logEnd, hasEntries, recipients);
+            sendAccepted(replica, logEnd, false, recipients.readerSites());
         });
     }
 
@@ -193,7 +194,7 @@ public final class Acceptor {
     public void handleSettled(Replica replica, Settled settled) {
         long commitPosition = 0;
         if (settled.hasHeld()) {
-            changeLog.noteHeldAccept(replica, settled.getHeld(), settled.getHeldSites());
+            changeLog.recordHeldAccept(replica, settled.getHeld(), settled.getHeldSites());
             if (Ballots.isSame(settled.getHeld().getBallot(), replica.getAcceptedBallot())) {
                 commitPosition = settled.getHeld().getPosition();
             }

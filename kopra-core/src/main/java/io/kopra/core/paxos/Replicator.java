@@ -3,8 +3,8 @@ package io.kopra.core.paxos;
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.coordinator.Audience;
 import io.kopra.core.coordinator.LeaseGrantor;
+import io.kopra.core.coordinator.RecipientSites;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Accept;
 import io.kopra.core.proto.Accepted;
@@ -86,7 +86,7 @@ public final class Replicator {
         long firstPosition = replica.getCommitPosition() + 1;
         int readerSites = computeReaderSites(replica.getState(), adoptedTail);
         acceptor.acceptEntries(
-                replica, replica.getPromisedBallot(), firstPosition, adoptedTail, new Audience(readerSites, 0));
+                replica, replica.getPromisedBallot(), firstPosition, adoptedTail, new RecipientSites(readerSites, 0));
         Replication replication = startReplication(replica, voters, VoteTally.NO_POSITION);
         // With no tail to commit, the first write announces the ballot. If there is none, the retry does.
         if (!adoptedTail.isEmpty() || !expectsWrite) {
@@ -122,7 +122,7 @@ public final class Replicator {
                 replication.ballot,
                 firstPosition,
                 entries,
-                new Audience(readerSites, replication.skippedSites));
+                new RecipientSites(readerSites, replication.skippedSites));
         replication.tailBytes += countBytes(entries);
         int pushedSites = lacksLongLog ? 0 : laggingSites;
         sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites & ~pushedSites, firstPosition);
@@ -140,7 +140,7 @@ public final class Replicator {
         VoterSet voters = context.getVoters(replica);
         return Placements.getRowSites(replica.getState().getPlacement())
                 & voters.getLiveSites()
-                & ~grantor.findInformedSites(voters);
+                & ~grantor.findCaughtUpSites(voters);
     }
 
     /** Sends the retained entries and then the tail, which saves the round trip in which {@code site} would ask. */
@@ -429,7 +429,11 @@ public final class Replicator {
         if (SiteSets.contains(missingSites, context.getSite())
                 && !context.batches().isStalled()) {
             acceptor.acceptEntries(
-                    replica, replication.ballot, nextPosition, List.of(), new Audience(computeReaderSites(replica), 0));
+                    replica,
+                    replication.ballot,
+                    nextPosition,
+                    List.of(),
+                    new RecipientSites(computeReaderSites(replica), 0));
         }
         int liveFollowers = context.getVoters(replica).getLiveSites() & getFollowerSites();
         sendAccept(replica, replication, missingSites & liveFollowers, nextPosition);

@@ -19,7 +19,7 @@ import io.kopra.core.runtime.SiteSets;
  */
 public final class Retention {
     /** How many entries are kept, beyond what safety needs, so that a lagging full replica needs no snapshot. */
-    private static final int MAX_COURTESY_ENTRIES = 1024;
+    private static final int MAX_LAGGING_ENTRIES = 1024;
 
     private final NodeContext context;
 
@@ -156,7 +156,7 @@ public final class Retention {
             }
         }
         boolean waitsForAll =
-                placement.getPromotedSites() == 0 && majorityPosition - lowestPosition <= MAX_COURTESY_ENTRIES;
+                placement.getPromotedSites() == 0 && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES;
         return Math.max(replica.getStablePosition(), waitsForAll ? lowestPosition : majorityPosition);
     }
 

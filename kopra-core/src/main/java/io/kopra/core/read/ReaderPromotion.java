@@ -70,8 +70,8 @@ public final class ReaderPromotion {
      * Takes over the group if this node is its home and is ready. Called when no client is likely to wait for the
      * election: after a leader at another site has finished a write, and in the background.
      */
-    public void takeGroupBack(Replica replica) {
-        if (WorkKind.AWAY.isIn(replica.getWorkKinds())
+    public void reclaimLeadership(Replica replica) {
+        if (WorkKind.NON_PREFERRED_LEADER.isIn(replica.getWorkKinds())
                 && leaderChoice.canTakeBack(replica, context.getVoters(replica))) {
             refreshPlacement(replica);
         }

@@ -264,7 +264,7 @@ public final class Replica {
         }
         Placement placement = state.getPlacement();
         if (promisedBallot.getSite() != site && placement.getHomeSite() == site && Placements.isAssigned(placement)) {
-            kinds |= WorkKind.AWAY.getMask();
+            kinds |= WorkKind.NON_PREFERRED_LEADER.getMask();
         }
         if (hasTail()) {
             return kinds | WorkKind.TAIL.getMask();

@@ -45,7 +45,7 @@ public final class ReplicaCodec {
         replica.hasRows = !header.getLacksRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
-        noteStored(replica);
+        recordStored(replica);
         return replica;
     }
 
@@ -89,7 +89,7 @@ public final class ReplicaCodec {
                 }
             }
         }
-        noteStored(replica);
+        recordStored(replica);
     }
 
     private static void deleteEntries(
@@ -139,7 +139,7 @@ public final class ReplicaCodec {
                 StoreKeys.encodeLong(sequence)));
     }
 
-    private static void noteStored(Replica replica) {
+    private static void recordStored(Replica replica) {
         replica.storedStart = replica.stablePosition;
         replica.storedEnd = replica.lastPosition;
         replica.storedValidEnd = replica.lastPosition;

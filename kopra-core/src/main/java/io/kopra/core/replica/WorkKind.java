@@ -11,7 +11,7 @@ public enum WorkKind {
     /** It holds rows, and they include undelivered messages. */
     OUTBOX(3),
     /** It is the group's home and has caught up, and another site has the highest known ballot. */
-    AWAY(4);
+    NON_PREFERRED_LEADER(4);
 
     private final byte tag;
 

@@ -42,7 +42,7 @@ public final class PlacementPolicy {
     }
 
     /** Notes that the reader at {@code site} has served a read. */
-    public void noteLocalRead(Replica replica, int site) {
+    public void recordLocalRead(Replica replica, int site) {
         getLastLocalReadNanos(replica)[site] = context.getNowNanos();
     }
 
@@ -175,7 +175,7 @@ public final class PlacementPolicy {
                 || isBeforeWindow(activity.readWindowStartNanos)) {
             return false;
         }
-        noteLocalRead(replica, site);
+        recordLocalRead(replica, site);
         return true;
     }
 

@@ -61,7 +61,7 @@ final class TurnQueue {
     }
 
     /** Notes a write with no base position. Such writes get at least half of the time. */
-    void noteOtherWrite() {
+    void recordOtherWrite() {
         hasOtherWrites = true;
     }
 

@@ -200,7 +200,7 @@ public final class WritePipeline {
             } else if (hasSpace || Evaluator.isDeleteOnly(call.getCall())) {
                 addInput(inputs, call, null);
                 if (queue.turns != null && !commit.hasBasePosition()) {
-                    queue.turns.noteOtherWrite();
+                    queue.turns.recordOtherWrite();
                 }
             } else {
                 call.sendError(

@@ -47,7 +47,7 @@ final class CopyPage {
         Replica replica;
 
         /** This listing is the last one that is searched for the group's rows. */
-        boolean isLastResort;
+        boolean isFallback;
         /** No source has rows at a position that was already stable, so none ever will. */
         boolean isLost;
 
@@ -124,7 +124,7 @@ final class CopyPage {
         }
         groups.forEach((groupId, group) -> {
             Long stablePosition = earlierStablePositions.get(groupId);
-            group.isLastResort = stablePosition != null;
+            group.isFallback = stablePosition != null;
             group.isLost = stablePosition != null && group.findRows(stablePosition) == NO_SOURCE;
         });
     }
@@ -202,7 +202,7 @@ final class CopyPage {
         long minPosition =
                 Math.max(group.getStablePosition(), group.getReplica().getCommitPosition());
         int index = group.findRows(minPosition);
-        if (index != NO_SOURCE || !group.isLastResort) {
+        if (index != NO_SOURCE || !group.isFallback) {
             return index;
         }
         index = findHigherLog(group);
@@ -238,7 +238,7 @@ final class CopyPage {
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
-        return groups.values().stream().allMatch(group -> group.isLastResort || !lacksRows(group));
+        return groups.values().stream().allMatch(group -> group.isFallback || !lacksRows(group));
     }
 
     Map<String, Long> collectStablePositions() {

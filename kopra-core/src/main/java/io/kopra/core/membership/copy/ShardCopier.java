@@ -172,7 +172,7 @@ public final class ShardCopier {
     }
 
     /** Pages stop waiting for a source that has let a listing time out, until it answers again. */
-    void noteSilentSource(int memberId) {
+    void recordSilentSource(int memberId) {
         silentSourceIds.add(memberId);
     }
 

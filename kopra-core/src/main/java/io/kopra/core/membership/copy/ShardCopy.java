@@ -162,7 +162,7 @@ final class ShardCopy {
             return;
         }
         if (isOverdue) {
-            unansweredIds.forEach(copier::noteSilentSource);
+            unansweredIds.forEach(copier::recordSilentSource);
         } else if (!unansweredIds.stream().allMatch(copier::isSilentSource)) {
             return;
         }

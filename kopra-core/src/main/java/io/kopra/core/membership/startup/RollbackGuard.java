@@ -44,7 +44,7 @@ public final class RollbackGuard {
             }
             case PROGRESS_REPORT ->
                 handleReport(frame, handshake.getProgressReport().getRecord());
-            case CONFIRMED_PROGRESS -> peerRecords.noteConfirmedRestart(frame, handshake.getConfirmedProgress());
+            case CONFIRMED_PROGRESS -> peerRecords.recordConfirmedRestart(frame, handshake.getConfirmedProgress());
             case ADMISSION_REQUEST, KIND_NOT_SET -> {}
         }
     }

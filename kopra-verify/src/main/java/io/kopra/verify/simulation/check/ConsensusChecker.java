@@ -216,10 +216,9 @@ final class ConsensusChecker {
         Shard record = epochs.getLatestRecord();
         for (int site = 0; site < record.getMemberIdsCount(); site++) {
             int memberId = ShardRecords.getSourceId(record, site);
-            // A lost disk is excused until its successor votes.
-            boolean isExcused = memberId == ShardRecords.NO_MEMBER && ShardRecords.findJoin(record, site) != null;
-            holderCount +=
-                    stablePosition == 0 || isExcused || getVoter(memberId).holdsRowsAt(stablePosition) ? 1 : 0;
+            // A lost disk is exempt until its successor votes.
+            boolean isExempt = memberId == ShardRecords.NO_MEMBER && ShardRecords.findJoin(record, site) != null;
+            holderCount += stablePosition == 0 || isExempt || getVoter(memberId).holdsRowsAt(stablePosition) ? 1 : 0;
         }
         requireTrue(
                 holderCount > record.getMemberIdsCount() / 2,

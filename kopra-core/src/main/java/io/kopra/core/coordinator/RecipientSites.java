@@ -9,6 +9,6 @@ import io.kopra.core.runtime.SiteSets;
  * @param readerSites must hear of it before their next grant
  * @param skippedSites need never hear of it from this node, such as the witnesses that the leader left out
  */
-public record Audience(int readerSites, int skippedSites) {
-    public static final Audience EVERY_PEER = new Audience(SiteSets.ALL, 0);
+public record RecipientSites(int readerSites, int skippedSites) {
+    public static final RecipientSites EVERY_PEER = new RecipientSites(SiteSets.ALL, 0);
 }

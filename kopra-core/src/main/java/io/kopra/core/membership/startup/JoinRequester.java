@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the member with its name. It takes the new member id only if the map holds the random token of this process, so no
  * two disks ever share an id.
  */
-public final class Applicant {
+public final class JoinRequester {
     /** How long a member of the first map that no peer has seen may still get that map from {@code kopra init}. */
     private static final int INIT_WAIT_LEASES = 5;
 
@@ -38,7 +38,7 @@ public final class Applicant {
     private long applyAfterNanos;
     private long nextRequestNanos;
 
-    public Applicant(NodeRuntime runtime, BiConsumer<ShardMap, Member> onAdmitted) {
+    public JoinRequester(NodeRuntime runtime, BiConsumer<ShardMap, Member> onAdmitted) {
         this.runtime = runtime;
         this.onAdmitted = onAdmitted;
         sender = new DirectSender(runtime, ShardRecords.NO_MEMBER);

@@ -21,6 +21,43 @@ public interface StoreSnapshot extends AutoCloseable {
     /** Visits the keys from {@code start} up to, and excluding, {@code end}, in unsigned byte order or its reverse. */
     void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor);
 
+    /**
+     * Gets {@code key} among the rows of the group with {@code groupKey}.
+     *
+     * @throws CacheMissException if {@code mode} forbids a read that the answer needs
+     */
+    default @Nullable ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
+        ByteString storedKey = groupKey.concat(key);
+        if (mode == ReadMode.CACHE_ONLY && !isRowCached(storedKey)) {
+            throw CacheMissException.INSTANCE;
+        }
+        return getValue(Table.ROWS, storedKey);
+    }
+
+    /**
+     * Scans the rows of the group with {@code groupKey}, as {@link #scanRange} does. The bounds and the visited keys
+     * exclude {@code groupKey}.
+     *
+     * @throws CacheMissException if {@code mode} forbids a read that the scan needs, possibly after some rows were visited
+     */
+    default void scanRows(
+            ByteString groupKey,
+            ByteString start,
+            ByteString end,
+            boolean isReverse,
+            ReadMode mode,
+            RowVisitor visitor) {
+        if (mode == ReadMode.CACHE_ONLY) {
+            throw CacheMissException.INSTANCE;
+        }
+        scanRange(
+                Table.ROWS,
+                groupKey.concat(start),
+                groupKey.concat(end),
+                isReverse,
+                (key, value) -> visitor.visitRow(key.substring(groupKey.size()), value));
+    }
+
     /** Called exactly once for each {@link Storage#acquireSnapshot}, after the last read. */
     @Override
     void close();

@@ -1,0 +1,9 @@
+package io.kopra.core.environment;
+
+/** Whether a read of rows may wait for the disk. */
+public enum ReadMode {
+    /** For workers. */
+    BLOCKING,
+    /** For the event loop: a read that memory cannot answer throws {@link CacheMissException}. */
+    CACHE_ONLY
+}

@@ -18,7 +18,11 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The directory of one node, locked against other processes. docs/storage.md has its layout. */
 public final class DataDirectory implements Closeable {
     private static final String FORMAT_FILE = "FORMAT";
-    private static final String FORMAT = "kopra-data 1";
+    private static final String FORMAT = "kopra-data 2";
+
+    /** Opening a directory of this format raises it to {@link #FORMAT}, so that older builds refuse it from then on. */
+    private static final String PREVIOUS_FORMAT = "kopra-data 1";
+
     private static final int MAX_FORMAT_BYTES = 100;
     private static final String LOCK_FILE = "LOCK";
     private static final String DATA_DIRECTORY = "data";
@@ -57,10 +61,10 @@ public final class DataDirectory implements Closeable {
         }
         Path realPath = DurableFiles.createDirectories(path.toAbsolutePath(), OWNER_ONLY)
                 .toRealPath();
-        checkFormat(realPath);
+        boolean isCurrentFormat = checkFormat(realPath);
         DataDirectory directory = lockDirectory(realPath);
         try {
-            if (!Files.exists(realPath.resolve(FORMAT_FILE))) {
+            if (!isCurrentFormat) {
                 DurableFiles.replaceFile(realPath, FORMAT_FILE, (FORMAT + "\n").getBytes(UTF_8));
             }
             directory.finishSettingAside();
@@ -71,7 +75,8 @@ public final class DataDirectory implements Closeable {
         }
     }
 
-    private static void checkFormat(Path path) throws IOException {
+    /** Returns whether the directory has the current format, rather than none or the previous one. */
+    private static boolean checkFormat(Path path) throws IOException {
         List<String> names = DurableFiles.listNames(path);
         if (!names.contains(FORMAT_FILE)) {
             for (String name : names) {
@@ -81,14 +86,15 @@ public final class DataDirectory implements Closeable {
                                     .formatted(path, name, FORMAT_FILE));
                 }
             }
-            return;
+            return false;
         }
         try (var input = Files.newInputStream(path.resolve(FORMAT_FILE))) {
             String format = new String(input.readNBytes(MAX_FORMAT_BYTES), UTF_8).strip();
-            if (!format.equals(FORMAT)) {
-                throw new IOException("The data directory %s has format '%s', but this build reads only '%s'"
-                        .formatted(path, format, FORMAT));
+            if (!format.equals(FORMAT) && !format.equals(PREVIOUS_FORMAT)) {
+                throw new IOException("The data directory %s has format '%s', but this build reads only '%s' and '%s'"
+                        .formatted(path, format, PREVIOUS_FORMAT, FORMAT));
             }
+            return format.equals(FORMAT);
         }
     }
 

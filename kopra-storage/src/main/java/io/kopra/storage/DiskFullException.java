@@ -2,7 +2,7 @@ package io.kopra.storage;
 
 import java.io.IOException;
 
-/** An operation found no free disk space. It had no effect, and may be repeated. */
+/** An operation found no free disk space or file descriptor. It had no effect, and may be repeated. */
 public final class DiskFullException extends IOException {
     public DiskFullException(String message) {
         super(message);

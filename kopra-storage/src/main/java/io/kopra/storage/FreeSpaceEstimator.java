@@ -1,10 +1,12 @@
 package io.kopra.storage;
 
 import io.kopra.storage.rows.RocksStore;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 
 /** Measures the disk space that would still be free at the peak of the store's largest compaction. */
 final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
@@ -31,10 +33,9 @@ final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
         return Math.max(0, freeBytes);
     }
 
-    /** A file that is deleted after the listing has length 0. */
-    private long measureDirectoryBytes() throws IOException {
-        return DurableFiles.listNames(storeDirectory).stream()
-                .mapToLong(name -> storeDirectory.resolve(name).toFile().length())
-                .sum();
+    /** A file that is deleted after the listing has length 0. So has the directory while no file descriptor is free. */
+    private long measureDirectoryBytes() {
+        File[] files = storeDirectory.toFile().listFiles();
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }
 }

@@ -40,8 +40,15 @@ class DataDirectoryTest {
 
     @Test
     void refusesUnknownFormat() throws IOException {
-        Files.writeString(path.resolve("FORMAT"), "kopra-data 2\n");
-        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("has format 'kopra-data 2'");
+        Files.writeString(path.resolve("FORMAT"), "kopra-data 3\n");
+        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("has format 'kopra-data 3'");
+    }
+
+    @Test
+    void raisesPreviousFormat() throws IOException {
+        Files.writeString(path.resolve("FORMAT"), "kopra-data 1\n");
+        DataDirectory.open(path).close();
+        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 2");
     }
 
     @Test
@@ -49,7 +56,7 @@ class DataDirectoryTest {
         Files.createFile(path.resolve("LOCK"));
         Files.writeString(path.resolve("FORMAT.tmp"), "kop");
         DataDirectory.open(path).close();
-        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 1");
+        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 2");
     }
 
     @Test

@@ -71,9 +71,9 @@ class DataFixtureTest {
 
     @Test
     void refusesAnUnknownFormatVersionByNameAndKeepsTheData() throws IOException {
-        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 2\n");
+        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 3\n");
 
-        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 2", "kopra-data 1");
+        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 3", "kopra-data 2");
         assertThat(directory.resolve("a/data/wal")).isNotEmptyDirectory();
     }
 

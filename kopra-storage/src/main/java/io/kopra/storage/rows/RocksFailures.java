@@ -20,6 +20,11 @@ final class RocksFailures {
         return failure.getStatus() != null && failure.getStatus().getCode() == Status.Code.TryAgain;
     }
 
+    /** Returns whether {@code setOptions} took effect, and failed only to write the OPTIONS file. */
+    static boolean isOptionsFileFailure(RocksDBException failure) {
+        return String.valueOf(failure.getMessage()).contains("nable to persist options");
+    }
+
     static boolean isOutOfSpace(RocksDBException failure) {
         // The Java binding has no subcode for a compaction that RocksDB refuses for lack of space.
         return (failure.getStatus() != null && failure.getStatus().getSubCode() == Status.SubCode.NoSpace)
@@ -36,6 +41,12 @@ final class RocksFailures {
         String message = String.valueOf(failure.getMessage());
         if (isOutOfSpace(failure)) {
             return new DiskFullException("No disk space for the store: " + message, failure);
+        }
+        // RocksDB reports this as corruption, but the build that wrote the file can still read it.
+        if (message.contains("unsupported format_version")) {
+            return new IOException(
+                    "A store file has a format that this build cannot read; start the build that wrote it: " + message,
+                    failure);
         }
         // The Java binding has no subcode for a missing file; RocksDB's text for it is not localized.
         if ((status != null && status.getCode() == Status.Code.Corruption)

@@ -31,6 +31,9 @@ final class RocksOptions implements AutoCloseable {
     /** Bloom filters cover this many leading key bytes, so a scan within one such prefix skips most files. */
     static final int PREFIX_BYTES = 6;
 
+    /** Pinned, so that a newer RocksDB cannot change the files unless the data directory's format changes too. */
+    private static final int TABLE_FORMAT_VERSION = 7;
+
     /** A restart replays up to this much. Twice the size saves 2% of CPU, and takes over 10 s (journal/speed.md). */
     private static final long MAX_MEMTABLE_BYTES = 128L << 20;
 
@@ -109,6 +112,9 @@ final class RocksOptions implements AutoCloseable {
             case ENTRIES, METADATA -> createDeleteHeavyOptions();
         };
         options.setTableFormatConfig(createTableFormat())
+                // By default, files are merged at an age of 30 days, and so on the same day on all nodes of one age.
+                .setPeriodicCompactionSeconds(0)
+                .setTtl(0)
                 .setWriteBufferSize(memtableBytes)
                 .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setMemtablePrefixBloomSizeRatio(0.02)
@@ -156,6 +162,7 @@ final class RocksOptions implements AutoCloseable {
     /** Indexes and filters are partitioned: a whole one that does not fit the cache would be read for every lookup. */
     private BlockBasedTableConfig createTableFormat() {
         return new BlockBasedTableConfig()
+                .setFormatVersion(TABLE_FORMAT_VERSION)
                 .setBlockCache(cache)
                 .setBlockSize(8 << 10)
                 .setFilterPolicy(registerResource(new BloomFilter(10)))

@@ -65,12 +65,19 @@ final class SpaceReclaimer implements AutoCloseable {
     private void setBlobCollection(boolean isEnabled) throws RocksDBException {
         // RocksDB rounds the number of files down, and a pass must rewrite at least one.
         double fractionOfOneFile = 1.5 / Math.max(1, database.getLongProperty(rows, "rocksdb.num-blob-files"));
-        database.setOptions(
-                rows,
-                MutableColumnFamilyOptions.builder()
-                        .setEnableBlobGarbageCollection(isEnabled)
-                        .setBlobGarbageCollectionAgeCutoff(Math.clamp(fractionOfOneFile, BLOB_FRACTION_PER_PASS, 1))
-                        .build());
+        try {
+            database.setOptions(
+                    rows,
+                    MutableColumnFamilyOptions.builder()
+                            .setEnableBlobGarbageCollection(isEnabled)
+                            .setBlobGarbageCollectionAgeCutoff(Math.clamp(fractionOfOneFile, BLOB_FRACTION_PER_PASS, 1))
+                            .build());
+        } catch (RocksDBException e) {
+            // A full disk refuses the OPTIONS file, which the store never reads.
+            if (!RocksFailures.isOptionsFileFailure(e)) {
+                throw e;
+            }
+        }
     }
 
     /** Makes a running pass, and every later one, fail as incomplete. Any thread may call this. */

@@ -10,6 +10,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -57,7 +58,11 @@ public final class LocalWalDirectory implements WalDirectory {
 
     @Override
     public void syncDirectory() throws IOException {
-        DurableFiles.syncDirectory(path);
+        try {
+            DurableFiles.syncDirectory(path);
+        } catch (FileSystemException e) {
+            throw isDescriptorShortage(e) ? classifyAllocationFailure(e) : e;
+        }
     }
 
     /** The JDK exports this option, but javac answers any direct use with a warning that cannot be suppressed. */
@@ -72,10 +77,19 @@ public final class LocalWalDirectory implements WalDirectory {
     }
 
     /** Java reports ENOSPC only as localized text. */
-    private IOException classifyAllocationFailure(IOException failure) throws IOException {
-        return Files.getFileStore(path).getUsableSpace() < FULL_DISK_BYTES
+    private IOException classifyAllocationFailure(IOException failure) {
+        if (isDescriptorShortage(failure)) {
+            return new DiskFullException("No file descriptor for the WAL in " + path, failure);
+        }
+        // Unlike a FileStore, a File needs no descriptor for this.
+        return Files.isDirectory(path) && path.toFile().getUsableSpace() < FULL_DISK_BYTES
                 ? new DiskFullException("No disk space for the WAL in " + path, failure)
                 : failure;
+    }
+
+    private static boolean isDescriptorShortage(IOException failure) {
+        return failure instanceof FileSystemException openFailure
+                && String.valueOf(openFailure.getReason()).startsWith("Too many open files");
     }
 
     private final class LocalWalFile implements WalFile {

@@ -133,12 +133,12 @@ final class SegmentPool implements Closeable {
                 segment.file().writeBlocks(offset, ZEROS.slice(0, (int)
                         Math.min(ZEROS.capacity(), sizeBytes - offset)));
             }
+            segment.file().syncData();
+            directory.syncDirectory();
         } catch (DiskFullException e) {
             deleteSegment(segment);
             throw e;
         }
-        segment.file().syncData();
-        directory.syncDirectory();
         return segment;
     }
 

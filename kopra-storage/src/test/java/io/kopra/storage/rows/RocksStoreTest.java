@@ -11,9 +11,11 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.proto.Effects;
+import io.kopra.storage.DurableFiles;
 import io.kopra.storage.StorageSettings;
 import io.kopra.storage.TestBatches;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -245,6 +247,26 @@ class RocksStoreTest {
         flushStore();
         applyWrites(List.of(createPut(2)));
         assertThat(store.readFlushedProgress()).isEqualTo(new StoreProgress(1, 1));
+    }
+
+    @Test
+    void refusesUnknownTableFormatWithoutReportingDamage() throws IOException {
+        applyWrites(List.of(createPut(1)));
+        flushStore();
+        store.close();
+        Path storeDirectory = directory.resolve("store");
+        for (String name : DurableFiles.listNames(storeDirectory)) {
+            if (name.endsWith(".sst")) {
+                // A table file ends with its format version, in 4 little-endian bytes, and an 8-byte magic number.
+                byte[] content = Files.readAllBytes(storeDirectory.resolve(name));
+                assertThat(content[content.length - 12]).isEqualTo((byte) 7);
+                content[content.length - 12] = 99;
+                Files.write(storeDirectory.resolve(name), content);
+            }
+        }
+        assertThatThrownBy(() -> RocksStore.open(storeDirectory, StorageSettings.MIN_MEMORY_BYTES))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("a format that this build cannot read");
     }
 
     @Test

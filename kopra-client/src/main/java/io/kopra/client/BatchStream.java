@@ -131,7 +131,8 @@ final class BatchStream {
     }
 
     void sendProbe() {
-        call.sendMessage(RequestBatch.getDefaultInstance());
+        call.sendMessage(
+                RequestBatch.newBuilder().setSentNanos(System.nanoTime()).build());
     }
 
     /** Sends a probe, and no request until the node has answered. */
@@ -215,7 +216,7 @@ final class BatchStream {
                 byteCount += operation.byteCount;
                 batch.addRequests(registerCopy(operation, nowNanos));
             }
-            call.sendMessage(batch.build());
+            call.sendMessage(batch.setSentNanos(System.nanoTime()).build());
         }
     }
 

@@ -8,6 +8,7 @@ import io.kopra.core.Node;
 import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.runtime.Intervals;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
@@ -164,7 +165,11 @@ final class NodeInstance {
 
     private RpcServer.Services createServices(NodeConfig config, FrameReceiver receiver) {
         return new RpcServer.Services(
-                new KopraService(loop, requests, monitor::getShardMap),
+                new KopraService(
+                        loop,
+                        requests,
+                        monitor::getShardMap,
+                        Intervals.fromTiming(config.protocol().timing())),
                 new AdminService(
                         loop,
                         node,

@@ -9,8 +9,10 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.config.Channels;
+import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.runtime.Intervals;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
 import io.kopra.server.observe.RequestMetrics;
@@ -84,7 +86,7 @@ public final class StubServer implements AutoCloseable {
                 .setClusterId(CLUSTER_ID)
                 .setVersion(SHARD_MAP_VERSION)
                 .build();
-        kopraService = new KopraService(loop, requests, () -> shardMap);
+        kopraService = new KopraService(loop, requests, () -> shardMap, Intervals.fromTiming(Timing.DEFAULT));
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
             @Override
             public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {

@@ -6,8 +6,8 @@ public interface Clock {
     long getMonotonicNanos();
 
     /**
-     * Returns a non-negative monotonic time with its own origin, which also advances while the host is suspended. Only a
-     * lease's holder needs it: when any other clock stops, a commit just waits longer.
+     * Returns a positive time with its own origin that never decreases, also between threads. Time synchronization does
+     * not change its rate, and it advances while the host is suspended. Leases are timed with it.
      */
     default long getLeaseNanos() {
         return getMonotonicNanos();

@@ -5,12 +5,22 @@ import io.kopra.core.NodeSettings;
 /**
  * The timeouts that follow from the lease duration. The examples are for the default of 2 s.
  *
- * @param leaseNanos the duration of a grant
+ * @param leaseNanos how long a failed reader delays commits
  * @param driftMargin the fraction by which a holder shortens a grant, and a leader extends its wait for one
  */
 public record Intervals(long leaseNanos, double driftMargin) {
     public static Intervals fromTiming(NodeSettings.Timing timing) {
         return new Intervals(timing.leaseDuration().toNanos(), 2 * timing.maxClockDrift());
+    }
+
+    /** 1.8 s: the duration of a grant. Other nodes start to time it up to a tick late, and see it end within the lease. */
+    public long getGrantNanos() {
+        return leaseNanos - getTickNanos();
+    }
+
+    /** Returns the part of {@code durationNanos} that ends on this clock before the whole does on any other. */
+    public long subtractDriftMargin(long durationNanos) {
+        return (long) (durationNanos * (1 - driftMargin));
     }
 
     /** 2.5 ms: between the steps of background work. Small steps keep each pause of live traffic short. */

@@ -61,9 +61,10 @@ final class BatchCall extends DataCall<ResponseBatch> {
         try {
             RequestDecoder.Batch batch = RequestDecoder.readBatch(message);
             if (batch.requests().isEmpty()) {
+                connection.getClock().recordMessage(batch.sentNanos());
                 answerProbe();
             } else {
-                submitRequests(batch.requests(), checkCluster(batch.clusterId()));
+                submitRequests(batch, checkCluster(batch.clusterId()));
             }
             onReady();
         } catch (KopraException e) {
@@ -107,11 +108,12 @@ final class BatchCall extends DataCall<ResponseBatch> {
                                 .formatted(ownClusterId));
     }
 
-    private void submitRequests(List<RequestDecoder> decoders, @Nullable RequestError batchError) {
-        unansweredCount += decoders.size();
+    private void submitRequests(RequestDecoder.Batch batch, @Nullable RequestError batchError) {
+        unansweredCount += batch.requests().size();
         RequestQueue.Submission submission = createSubmission();
+        submission.recordTimestamp(batch.sentNanos());
         List<Response> refusals = new ArrayList<>();
-        for (RequestDecoder decoder : decoders) {
+        for (RequestDecoder decoder : batch.requests()) {
             Response refusal = submission.addEncodedRequest(decoder, batchError);
             if (refusal != null) {
                 refusals.add(refusal);

@@ -2,6 +2,9 @@ package io.kopra.server.service;
 
 import io.grpc.Attributes;
 import io.grpc.ServerTransportFilter;
+import io.kopra.core.clock.SenderClock;
+import io.kopra.core.runtime.Intervals;
+import io.kopra.server.loop.SystemClock;
 import io.kopra.server.transport.IoThreads;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -21,22 +24,29 @@ final class ClientConnection {
     private static final Attributes.Key<ClientConnection> KEY = Attributes.Key.create("kopra-connection");
 
     private final Executor ioThread;
+    private final SenderClock clock;
     private final AtomicLong totalUnsentBytes;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong unfinishedBytes = new AtomicLong();
 
-    private ClientConnection(Executor ioThread, AtomicLong totalUnsentBytes) {
+    private ClientConnection(Executor ioThread, SenderClock clock, AtomicLong totalUnsentBytes) {
         this.ioThread = ioThread;
+        this.clock = clock;
         this.totalUnsentBytes = totalUnsentBytes;
     }
 
     /** Returns a filter that attaches an instance to each connection of a server. */
-    static ServerTransportFilter createFilter(IoThreads ioThreads, AtomicLong totalUnsentBytes) {
+    static ServerTransportFilter createFilter(IoThreads ioThreads, Intervals intervals, AtomicLong totalUnsentBytes) {
         return new ServerTransportFilter() {
             @Override
             public Attributes transportReady(Attributes attributes) {
                 return attributes.toBuilder()
-                        .set(KEY, new ClientConnection(ioThreads.getCurrentThread(), totalUnsentBytes))
+                        .set(
+                                KEY,
+                                new ClientConnection(
+                                        ioThreads.getCurrentThread(),
+                                        new SenderClock(SystemClock.INSTANCE, intervals),
+                                        totalUnsentBytes))
                         .build();
             }
         };
@@ -44,6 +54,11 @@ final class ClientConnection {
 
     static ClientConnection getConnection(Attributes callAttributes) {
         return Objects.requireNonNull(callAttributes.get(KEY));
+    }
+
+    /** Returns the client's clock, which only the connection's I/O thread may use. */
+    SenderClock getClock() {
+        return clock;
     }
 
     void runOnIoThread(Runnable task) {

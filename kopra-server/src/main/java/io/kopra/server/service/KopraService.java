@@ -9,6 +9,7 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.runtime.Intervals;
 import io.kopra.server.loop.EventLoop;
 import io.kopra.server.transport.IoThreads;
 import io.kopra.server.transport.ServiceDefinitions;
@@ -22,13 +23,15 @@ public final class KopraService {
     private final EventLoop loop;
     private final RequestQueue requests;
     private final Supplier<ShardMap> shardMap;
+    private final Intervals intervals;
     private final AtomicLong unsentBytes = new AtomicLong();
 
     /** {@code shardMap} is called on any thread, and has version 0 while the node is empty. */
-    public KopraService(EventLoop loop, RequestQueue requests, Supplier<ShardMap> shardMap) {
+    public KopraService(EventLoop loop, RequestQueue requests, Supplier<ShardMap> shardMap, Intervals intervals) {
         this.loop = loop;
         this.requests = requests;
         this.shardMap = shardMap;
+        this.intervals = intervals;
     }
 
     ServerServiceDefinition bindService() {
@@ -44,7 +47,7 @@ public final class KopraService {
     }
 
     ServerTransportFilter createConnectionFilter(IoThreads ioThreads) {
-        return ClientConnection.createFilter(ioThreads, unsentBytes);
+        return ClientConnection.createFilter(ioThreads, intervals, unsentBytes);
     }
 
     /** Returns the response bytes that wait for clients to read them. */

@@ -42,15 +42,20 @@ final class RequestDecoder {
             RequestBatch.REQUESTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int BATCH_CLUSTER_ID_TAG =
             RequestBatch.CLUSTER_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int BATCH_SENT_NANOS_TAG =
+            RequestBatch.SENT_NANOS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
+    private static final int REQUEST_SENT_NANOS_TAG =
+            Request.SENT_NANOS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
     private static final int REQUEST_ID_TAG = Request.REQUEST_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
 
     /** The fields of a {@link RequestBatch}. */
-    record Batch(List<RequestDecoder> requests, String clusterId) {}
+    record Batch(List<RequestDecoder> requests, String clusterId, long sentNanos) {}
 
     private final byte[] bytes;
     private final int offset;
     private final int length;
     private long requestId;
+    private long sentNanos;
     private int fieldCount;
 
     private RequestDecoder(byte[] bytes, int offset, int length) {
@@ -71,6 +76,7 @@ final class RequestDecoder {
         CodedInputStream input = CodedInputStream.newInstance(bytes);
         List<RequestDecoder> requests = new ArrayList<>();
         String clusterId = "";
+        long sentNanos = 0;
         try {
             for (int tag; (tag = input.readTag()) != 0; ) {
                 if (tag == BATCH_REQUEST_TAG) {
@@ -80,6 +86,8 @@ final class RequestDecoder {
                     Limits.checkLimit("The batch's request count", requests.size(), MAX_BATCH_REQUESTS);
                 } else if (tag == BATCH_CLUSTER_ID_TAG) {
                     clusterId = input.readStringRequireUtf8();
+                } else if (tag == BATCH_SENT_NANOS_TAG) {
+                    sentNanos = input.readFixed64();
                 } else {
                     skipField(input, tag);
                 }
@@ -87,12 +95,17 @@ final class RequestDecoder {
         } catch (IOException e) {
             throw createMalformedException("batch", e);
         }
-        return new Batch(requests, clusterId);
+        return new Batch(requests, clusterId, sentNanos);
     }
 
     /** Returns the request's id, or 0 if {@link #measureHeapBytes} failed before it. */
     long getRequestId() {
         return requestId;
+    }
+
+    /** Returns the request's own timestamp, which {@link #measureHeapBytes} has found, or 0. */
+    long getSentNanos() {
+        return sentNanos;
     }
 
     /** Returns an estimate of the decoded size, or throws {@link KopraException}. */
@@ -128,6 +141,8 @@ final class RequestDecoder {
                     : null;
             if (depth == 0 && tag == REQUEST_ID_TAG) {
                 requestId = input.readUInt64();
+            } else if (depth == 0 && tag == REQUEST_SENT_NANOS_TAG) {
+                sentNanos = input.readFixed64();
             } else if (field != null && field.getType() == FieldDescriptor.Type.MESSAGE) {
                 int outerLimit = input.pushLimit(input.readRawVarint32());
                 countFields(input, field.getMessageType(), depth + 1);

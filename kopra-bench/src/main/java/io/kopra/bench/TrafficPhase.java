@@ -140,6 +140,7 @@ final class TrafficPhase {
         TimelineSecond entry = new TimelineSecond(
                 second,
                 recorder.createSummary(interval.total()),
+                interval.writes(),
                 interval.sites(),
                 darkSiteNames,
                 snapshot.countLaggingGroups(),

@@ -6,10 +6,10 @@ package io.kopra.bench.measure;
  */
 public enum BudgetClass {
     HOME_READ(0, 0, 25),
-    /** From another site, or while the group's leader changes. */
+    /** From another site. */
     REMOTE_READ(1, 1, 25),
     WRITE(1, 1, 25),
-    /** Within 200 ms of another write to its group, or the first after a leader change. */
+    /** Within 200 ms of another write to its group. */
     CONTENDED_WRITE(1, 2, 25),
     REMOTE_OPTIMISTIC(2, 1, 25),
     CONTENDED_OPTIMISTIC(2, 2, 25),

@@ -36,11 +36,16 @@ public final class Recorder {
     /**
      * The completions since the previous interval.
      *
+     * @param writes the transactions of class {@link BudgetClass#WRITE}
      * @param transactionCount the successful transactions, without their deliveries and notifications
      * @param commitCount those of them that wrote
      */
     public record Interval(
-            LatencyCounter total, Map<String, LatencySummary> sites, long transactionCount, long commitCount) {}
+            LatencyCounter total,
+            LatencySummary writes,
+            Map<String, LatencySummary> sites,
+            long transactionCount,
+            long commitCount) {}
 
     /** The transactions that arrived during the measured time. */
     public record Totals(
@@ -97,6 +102,9 @@ public final class Recorder {
             Stripe stripe = stripes[(int) (Thread.currentThread().threadId() % STRIPE_COUNT)];
             synchronized (stripe) {
                 stripe.intervalSites[arrival.clientSite()].recordTransaction(outcome, latencyMicros, isWithinBudget);
+                if (arrival.budgetClass() == BudgetClass.WRITE) {
+                    stripe.intervalWrites.recordTransaction(outcome, latencyMicros, isWithinBudget);
+                }
                 if (outcome != Outcome.FAILED && arrival.budgetClass().isTransaction()) {
                     stripe.intervalTransactionCount++;
                     stripe.intervalCommitCount += outcome == Outcome.COMMITTED ? 1 : 0;
@@ -122,11 +130,13 @@ public final class Recorder {
 
     public Interval drainInterval() {
         LatencyCounter[] sites = createCounters(siteNames.size());
+        LatencyCounter writes = new LatencyCounter();
         long transactionCount = 0;
         long commitCount = 0;
         for (Stripe stripe : stripes) {
             synchronized (stripe) {
                 drainCounters(stripe.intervalSites, sites);
+                stripe.intervalWrites.drainTo(writes);
                 transactionCount += stripe.intervalTransactionCount;
                 commitCount += stripe.intervalCommitCount;
                 stripe.intervalTransactionCount = 0;
@@ -134,7 +144,7 @@ public final class Recorder {
             }
         }
         Map<String, LatencySummary> summaries = summarizeCounters(siteNames, sites);
-        return new Interval(sumCounters(sites), summaries, transactionCount, commitCount);
+        return new Interval(sumCounters(sites), createSummary(writes), summaries, transactionCount, commitCount);
     }
 
     public Totals drainTotals() {
@@ -197,6 +207,7 @@ public final class Recorder {
     /** The counters of a subset of the threads, so that completions rarely contend for a lock. */
     private static final class Stripe {
         final LatencyCounter[] intervalSites;
+        final LatencyCounter intervalWrites = new LatencyCounter();
         final LatencyCounter[] sites;
         final LatencyCounter[] classes = createCounters(BudgetClass.values().length);
         final LatencyCounter[] operations = createCounters(Operation.values().length);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
     "transactions_per_core_second",
     "commits_per_core_second",
     "within_budget_fraction",
+    "write_within_budget_fraction",
     "failed_count",
     "p50_ms",
     "p99_ms",
@@ -77,6 +78,20 @@ public record BenchResult(
     @JsonProperty
     public double getWithinBudgetFraction() {
         return total.computeWithinBudgetFraction();
+    }
+
+    /** Returns the share of the budget class {@code write}, which the reads hide in the total, if the run has it. */
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public @Nullable Double getWriteWithinBudgetFraction() {
+        LatencySummary writes = classes.get("write");
+        return writes == null ? null : writes.computeWithinBudgetFraction();
+    }
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public Map<String, PeriodSummary> getOutagePeriods() {
+        return outage == null ? Map.of() : PeriodSummary.summarizeOutage(outage, timeline);
     }
 
     @JsonProperty

@@ -80,6 +80,7 @@ public final class ResultMerger {
         return new TimelineSecond(
                 first.second(),
                 mergeSummaries(parts, TimelineSecond::total),
+                mergeSummaries(parts, TimelineSecond::writes),
                 mergeTables(parts, TimelineSecond::sites),
                 first.darkSites(),
                 first.laggingGroupCount(),

@@ -18,8 +18,12 @@ public final class ResultText {
         ResultText line = new ResultText();
         LatencySummary total = second.total();
         line.appendText(
-                "%4d s %7d/s %6.2f%% in budget  p50/p99 ms:",
+                "%4d s %7d/s %6.2f%% in budget",
                 second.second(), total.count() - total.failedCount(), 100 * total.computeWithinBudgetFraction());
+        if (second.writes().count() > 0) {
+            line.appendText(" (writes %6.2f%%)", 100 * second.writes().computeWithinBudgetFraction());
+        }
+        line.appendText("  p50/p99 ms:");
         second.sites().forEach((site, summary) -> {
             if (summary.count() == 0) {
                 line.appendText("  %s %6s%5s", site, "-", "");
@@ -63,11 +67,13 @@ public final class ResultText {
     }
 
     private void appendRates(BenchResult result) {
+        Double writeFraction = result.getWriteWithinBudgetFraction();
         appendText(
-                "%,.0f transactions/s, %,.0f commits/s, %.2f%% within budget, %,d failed%s%n",
+                "%,.0f transactions/s, %,.0f commits/s, %.2f%% within budget%s, %,d failed%s%n",
                 result.transactionsPerSecond(),
                 result.commitsPerSecond(),
                 100 * result.getWithinBudgetFraction(),
+                writeFraction == null ? "" : String.format(Locale.ROOT, " (writes %.2f%%)", 100 * writeFraction),
                 result.getFailedCount(),
                 result.errors().isEmpty() ? "" : " " + result.errors());
         appendText(
@@ -122,7 +128,20 @@ public final class ResultText {
             appendText(
                     "Transactions sent to the isolated site: %,d, of which %,d failed%n",
                     outage.isolatedSite().count(), outage.isolatedSite().failedCount());
+            appendPeriods(result.getOutagePeriods());
         }
+    }
+
+    private void appendPeriods(Map<String, PeriodSummary> periods) {
+        appendText("%n%-18s %11s %11s %9s %9s%n", "Period", "Seconds", "Failed", "In budget", "Writes");
+        periods.forEach((name, period) -> appendText(
+                "%-18s %,11d %,11d %8.2f%% %8.2f%%%n",
+                name,
+                period.secondCount(),
+                period.failedCount(),
+                100 * period.withinBudgetFraction(),
+                100 * period.writeWithinBudgetFraction()));
+        appendText("%n");
     }
 
     private void appendVerification(BenchResult result) {

@@ -2,7 +2,7 @@ package io.kopra.bench.workload;
 
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
-/** What the generator knows of each of its groups, in 48 bytes a group and without an object for any. Thread-safe. */
+/** What the generator knows of each of its groups, in 44 bytes a group and without an object for any. Thread-safe. */
 @SuppressWarnings("EnumOrdinal") // Ordinals only index an array in memory.
 final class GroupLedger {
     private static final int FIELD_COUNT = Field.values().length;
@@ -26,9 +26,7 @@ final class GroupLedger {
         DELETED_UID,
         LAST_UID,
         /** 0 until the traffic writes the group. */
-        LAST_WRITE_MILLIS,
-        /** The site that should have led the group at its last write, as an offset from the home. */
-        LEADER_OFFSET
+        LAST_WRITE_MILLIS
     }
 
     private final AtomicIntegerArray values;
@@ -54,16 +52,11 @@ final class GroupLedger {
         }
     }
 
-    boolean hasLeaderChanged(int group, int leaderOffset) {
-        return getValue(group, Field.LEADER_OFFSET) != leaderOffset;
-    }
-
-    /** Notes a write's arrival. Returns whether it is within 200 ms of the previous one or follows a leader change. */
-    boolean noteWrite(int group, long arrivalNanos, int leaderOffset) {
+    /** Notes a write's arrival. Returns whether it is within 200 ms of the previous one. */
+    boolean noteWrite(int group, long arrivalNanos) {
         int arrivalMillis = (int) ((arrivalNanos - originNanos) / 1_000_000);
         int previousMillis = values.getAndSet(computeIndex(group, Field.LAST_WRITE_MILLIS), arrivalMillis);
-        int previousOffset = values.getAndSet(computeIndex(group, Field.LEADER_OFFSET), leaderOffset);
-        return arrivalMillis - previousMillis <= CONTENTION_WINDOW_MILLIS || previousOffset != leaderOffset;
+        return arrivalMillis - previousMillis <= CONTENTION_WINDOW_MILLIS;
     }
 
     private static int computeIndex(int group, Field field) {

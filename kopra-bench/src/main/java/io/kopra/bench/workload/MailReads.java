@@ -41,9 +41,8 @@ final class MailReads {
         int home = groups.getHome(group);
         int leader = traffic.getLeader(home);
         int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
-        boolean isLocal = site == leader && !ledger.hasLeaderChanged(group, leader - home);
         Arrival arrival = traffic.beginArrival(
-                operation, arrivalNanos, site, home, isLocal ? BudgetClass.HOME_READ : BudgetClass.REMOTE_READ);
+                operation, arrivalNanos, site, home, site == leader ? BudgetClass.HOME_READ : BudgetClass.REMOTE_READ);
 
         MailClient client = traffic.getSites().getMailClient(site);
         String groupId = groups.formatId(group);

@@ -91,8 +91,7 @@ final class MailWriteWorkload implements Workload {
         String groupId = groups.formatId(group);
         int home = groups.getHome(group);
         int leader = traffic.getLeader(home);
-        BudgetClass budgetClass =
-                BudgetClass.classifyWrite(ledger.noteWrite(group, arrivalNanos, leader - home), site != leader);
+        BudgetClass budgetClass = BudgetClass.classifyWrite(ledger.noteWrite(group, arrivalNanos), site != leader);
         Arrival arrival = traffic.beginArrival(Operation.READ_AND_COMMIT, arrivalNanos, site, home, budgetClass);
         Sites sites = context.getSites();
         traffic.trackWrite(

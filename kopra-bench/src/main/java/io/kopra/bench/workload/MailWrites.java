@@ -147,7 +147,7 @@ final class MailWrites {
             isDelivery = operation == Operation.DELIVER;
             int home = groups.getHome(group);
             int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
-            boolean isContended = ledger.noteWrite(group, arrivalNanos, traffic.getLeader(home) - home);
+            boolean isContended = ledger.noteWrite(group, arrivalNanos);
             Arrival arrival = traffic.beginArrival(
                     operation, arrivalNanos, site, home, BudgetClass.classifyWrite(isContended, false));
             traffic.trackWrite(
@@ -174,8 +174,7 @@ final class MailWrites {
                 ledger.addToValue(isDelivery ? group : receiver, DELIVERY_COUNT, 1);
             }
             if (receiver >= 0) {
-                int receiverHome = groups.getHome(receiver);
-                ledger.noteWrite(receiver, System.nanoTime(), traffic.getLeader(receiverHome) - receiverHome);
+                ledger.noteWrite(receiver, System.nanoTime());
             }
             if (!isDelivery) {
                 ledger.addToValue(group, CHANGE_COUNT, 1);

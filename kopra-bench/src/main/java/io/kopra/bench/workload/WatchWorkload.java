@@ -107,8 +107,7 @@ final class WatchWorkload implements Workload {
 
     private void startIncrement(int group, long arrivalNanos) {
         String groupId = groupIds.get(group);
-        BudgetClass budgetClass =
-                BudgetClass.classifyWrite(ledger.noteWrite(group, arrivalNanos, traffic.getLeader(SITE)), false);
+        BudgetClass budgetClass = BudgetClass.classifyWrite(ledger.noteWrite(group, arrivalNanos), false);
         Arrival arrival = traffic.beginArrival(Operation.INCREMENT, arrivalNanos, SITE, SITE, budgetClass);
         traffic.trackWrite(
                 arrival,

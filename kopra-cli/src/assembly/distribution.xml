@@ -26,5 +26,13 @@
   </fileSets>
   <dependencySets>
     <dependencySet><outputDirectory>lib</outputDirectory></dependencySet>
+    <!-- Netty would copy these to the temporary directory, which may be mounted noexec. -->
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes><include>io.netty:*:jar:linux-x86_64:*</include></includes>
+      <unpack>true</unpack>
+      <unpackOptions><includes><include>META-INF/native/*.so</include></includes></unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -4,6 +4,7 @@ import io.kopra.server.config.NodeConfig;
 import io.kopra.server.observe.LogFormatter;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
+import java.security.Security;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -14,6 +15,9 @@ public final class NodeProcess {
     /** EX_SOFTWARE of sysexits.h. */
     static final int FATAL_ERROR_STATUS = 70;
 
+    static final int NAME_CACHE_SECONDS = 1;
+    private static final int MAX_METRICS_CONNECTIONS = 64;
+
     private NodeProcess() {}
 
     /**
@@ -23,8 +27,7 @@ public final class NodeProcess {
      */
     public static void run(NodeConfig config) throws IOException, InterruptedException {
         LogFormatter.installHandler(config.nodeName());
-        // Netty's default records a stack trace for one buffer in 128, which took 4% of the I/O thread's time.
-        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        configureLibraries();
         ThreadPinner pinner = new ThreadPinner(config.pinnedCpus());
         NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
@@ -34,6 +37,17 @@ public final class NodeProcess {
             Thread.ofPlatform().name("kopra-pinner").daemon().start(pinner::assignCpusRepeatedly);
         }
         server.awaitTermination();
+    }
+
+    /** Replaces the JVM-wide defaults that do not suit a node. It must precede the first name lookup. */
+    static void configureLibraries() {
+        // Netty's default records a stack trace for one buffer in 128, which took 4% of the I/O thread's time.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        // With the defaults of 30 s and 10 s, a peer that returns at a new IP address stays unreachable for that long.
+        Security.setProperty("networkaddress.cache.ttl", String.valueOf(NAME_CACHE_SECONDS));
+        Security.setProperty("networkaddress.cache.negative.ttl", String.valueOf(NAME_CACHE_SECONDS));
+        // By default, connections to the metrics port could take every file descriptor.
+        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_METRICS_CONNECTIONS));
     }
 
     /** Stops at once, with no shutdown hook: after a failed sync or a violated invariant, nothing more may be written. */

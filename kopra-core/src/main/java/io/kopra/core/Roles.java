@@ -7,6 +7,7 @@ import io.kopra.core.catchup.RepairPacer;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.catchup.SnapshotReceiver;
 import io.kopra.core.catchup.SnapshotSender;
+import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.BacklogReader;
 import io.kopra.core.coordinator.ChangeLog;
@@ -56,6 +57,7 @@ final class Roles {
     final Scrubber scrubber;
     final OutboxDispatcher outboxes;
 
+    private final ClusterClocks clocks;
     private final Retention retention;
     private final Learner learner;
     private final Acceptor acceptor;
@@ -76,22 +78,24 @@ final class Roles {
 
     Roles(
             NodeContext context,
+            ClusterClocks clocks,
             RecoveredState recovered,
             PeerRecords peerRecords,
             long maxLeaseNanos,
             Evaluator evaluator) {
         this.context = context;
+        this.clocks = clocks;
         changeLog = new ChangeLog(context, recovered);
-        grantor = new LeaseGrantor(context, changeLog, peerRecords, maxLeaseNanos);
+        grantor = new LeaseGrantor(context, clocks, changeLog, peerRecords, maxLeaseNanos);
         backlog = new BacklogReader(context, peerRecords);
-        leases = new LeaseHolder(context, peerRecords, backlog);
+        leases = new LeaseHolder(context, clocks, peerRecords, backlog);
 
         retention = new Retention(context);
         RepairPacer pacer = new RepairPacer(context.getIntervals());
         learner =
                 new Learner(context, retention, entryCount -> pacer.tryChargeFetch(context.getNowNanos(), entryCount));
         acceptor = new Acceptor(context, changeLog, grantor, retention, learner);
-        replicator = new Replicator(context, acceptor, retention, learner, grantor);
+        replicator = new Replicator(context, acceptor, retention, learner, grantor, clocks);
         elections = new Elections(context, replicator, leases);
         LeaderChoice leaderChoice = new LeaderChoice(context, leases);
 
@@ -103,7 +107,7 @@ final class Roles {
         recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
 
         scrubber = new Scrubber(context);
-        forwarder = new Forwarder(context);
+        forwarder = new Forwarder(context, clocks);
         currentReads = new CurrentReads(context, leases, replicator, repairer);
         placementPolicy = new PlacementPolicy(context);
         promotion = new ReaderPromotion(context, leaderChoice, placementPolicy, this::submitCall);
@@ -136,7 +140,8 @@ final class Roles {
         long timeoutMillis = Integer.toUnsignedLong(call.getRequest().getTimeoutMillis());
         long deadlineNanos =
                 context.getNowNanos() + (timeoutMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis) * 1_000_000;
-        calls.admitCall(call, new PendingCall.Origin(context.getSite(), 0, deadlineNanos), onResponse);
+        calls.admitCall(
+                call, new PendingCall.Origin(context.getSite(), 0, deadlineNanos, call.getClockEvidence()), onResponse);
     }
 
     /** Handles a message from the voter of {@code site}, who is in the same epoch as {@code voters}. */
@@ -215,7 +220,9 @@ final class Roles {
     void runTick() {
         boolean hasSentHeartbeats = context.detector().runTick();
         changeLog.settleAccepts();
+        grantor.expireGrants();
         if (hasSentHeartbeats) {
+            clocks.sendProbes();
             leases.requestLeases();
         }
         forwarder.expireForwards();

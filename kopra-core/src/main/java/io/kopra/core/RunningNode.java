@@ -3,6 +3,7 @@ package io.kopra.core;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class RunningNode implements Membership.Host {
     private final NodeContext context;
     private final Topology topology;
+    private final ClusterClocks clocks;
     private final PeerRecords peerRecords;
     private final Roles roles;
     private final RollbackGuard rollbackGuard;
@@ -53,13 +55,19 @@ final class RunningNode implements Membership.Host {
         FailureDetector detector = new FailureDetector(runtime, topology, messenger, batches::isStalled, incarnation);
         ReplicaCache replicas = new ReplicaCache(runtime, topology, batches, recovered);
         context = new NodeContext(runtime, topology, detector, messenger, batches, replicas, incarnation);
+        clocks = new ClusterClocks(runtime, topology, messenger, incarnation);
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
         // The first incarnation of a member has granted nothing.
         roles = new Roles(
-                context, recovered, peerRecords, incarnation == 1 ? 0 : nodeRecord.getMaxLeaseNanos(), evaluator);
+                context,
+                clocks,
+                recovered,
+                peerRecords,
+                incarnation == 1 ? 0 : nodeRecord.getMaxLeaseNanos(),
+                evaluator);
         runId = nodeRecord.getRunsList().getLast().getRunId();
         rollbackGuard = new RollbackGuard(context, nodeRecord, peerRecords);
-        membership = new Membership(context, this, roles.changeLog, recovered, nodeRecord.getMaxLeaseNanos());
+        membership = new Membership(context, clocks, this, roles.changeLog, recovered, nodeRecord.getMaxLeaseNanos());
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), () -> {
             roles.runTick();
             membership.runTick();
@@ -149,6 +157,7 @@ final class RunningNode implements Membership.Host {
         if (peer != null) {
             context.detector().recordFrame(peer);
         }
+        clocks.recordFrame(frame);
         for (GroupMessage message : frame.getGroupMessagesList()) {
             receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
         }
@@ -207,7 +216,9 @@ final class RunningNode implements Membership.Host {
                 case HEARTBEAT_REPLY -> context.detector().handleHeartbeatReply(peer, message.getHeartbeatReply());
                 case LEASE_REQUEST ->
                     roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
-                case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply());
+                case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply(), frame);
+                case CLOCK_PROBE -> clocks.handleProbe(peer, message.getClockProbe());
+                case CLOCK_PROBE_REPLY -> clocks.handleProbeReply(frame, message.getClockProbeReply());
                 case BACKLOG_REQUEST -> roles.grantor.handleBacklogRequest(peer, message.getBacklogRequest());
                 case BACKLOG_PAGE -> roles.backlog.handlePage(peer, message.getBacklogPage());
                 case FORWARDED_CALL, FORWARDED_RESPONSE, HANDSHAKE, MEMBERSHIP, KIND_NOT_SET -> {}
@@ -230,6 +241,7 @@ final class RunningNode implements Membership.Host {
         topology.adoptShardMap(shardMap, context.getNowNanos());
         context.batches().saveShardMap(shardMap);
         roles.grantor.handleNewMap(previous);
+        clocks.removeFormerMembers();
         membership.handleNewMap(previousPeers);
     }
 

@@ -179,7 +179,8 @@ public final class Messenger {
             frame.setShardMap(topology.getShardMap());
         }
         Peer relay = findRelay(channel.memberId);
-        frame.setReceiverMemberId(channel.memberId);
+        frame.setReceiverMemberId(channel.memberId)
+                .setSentNanos(runtime.environment().clock().getLeaseNanos());
         if (relay != null) {
             frame.setRoute(Route.TO_RELAY).setRelayLane(channel.lane.name());
         }

@@ -2,6 +2,8 @@ package io.kopra.core.coordinator;
 
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.NodeContext;
+import io.kopra.core.clock.ClusterClocks;
+import io.kopra.core.clock.ConfirmedCountdown;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
@@ -18,34 +20,46 @@ import java.util.Map;
 /** Answers lease requests with the change list and a grant, and remembers how long each grant lasts. */
 public final class LeaseGrantor {
     private static final class Holder {
-        long grantedUntilNanos;
+        final ConfirmedCountdown grant;
         long lastGrantingReplyId;
         long cursor;
         long backlogCursor;
         boolean isReadingStore;
+
+        Holder(ConfirmedCountdown grant) {
+            this.grant = grant;
+        }
     }
 
     /** The grants to a member that lost its vote in some shard at {@code shardMapVersion}, and may not know it. */
-    private record FormerGrant(int site, long shardMapVersion, long untilNanos) {}
+    private record FormerGrant(int site, long shardMapVersion, ConfirmedCountdown countdown) {}
 
     private final NodeContext context;
+    private final ClusterClocks clocks;
     private final ChangeLog changeLog;
     private final PeerRecords peerRecords;
     private final Map<Integer, Holder> holders = new HashMap<>();
     /** By member id. */
     private final Map<Integer, FormerGrant> formerGrants = new HashMap<>();
 
-    /** The end of the grants that an earlier incarnation may have issued, to any site. */
-    private final long earlierGrantsUntilNanos;
+    /** The grants that an earlier incarnation may have issued, to any site. */
+    private final ConfirmedCountdown earlierGrants;
 
     private long lastReplyId;
 
     /** {@code maxLeaseNanos} is the longest duration that an earlier incarnation may have just granted. */
-    public LeaseGrantor(NodeContext context, ChangeLog changeLog, PeerRecords peerRecords, long maxLeaseNanos) {
+    public LeaseGrantor(
+            NodeContext context,
+            ClusterClocks clocks,
+            ChangeLog changeLog,
+            PeerRecords peerRecords,
+            long maxLeaseNanos) {
         this.context = context;
+        this.clocks = clocks;
         this.changeLog = changeLog;
         this.peerRecords = peerRecords;
-        earlierGrantsUntilNanos = context.getNowNanos() + maxLeaseNanos;
+        earlierGrants = clocks.createCountdown();
+        earlierGrants.restartCountdown(maxLeaseNanos);
         lastReplyId = (long) context.incarnation() << 40;
     }
 
@@ -95,12 +109,13 @@ public final class LeaseGrantor {
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
-            long leaseNanos = context.getIntervals().leaseNanos();
+            long grantNanos = context.getIntervals().getGrantNanos();
             holder.lastGrantingReplyId = lastReplyId;
-            holder.grantedUntilNanos = context.getNowNanos() + leaseNanos;
-            reply.setGrantNanos(leaseNanos)
+            reply.setGrantNanos(grantNanos)
+                    .setGrantedNanos(clocks.getLeaseNanos())
                     .setHasFencedEarlierIncarnations(true)
                     .setShardMapVersion(context.topology().getShardMap().getVersion());
+            holder.grant.restartCountdown(grantNanos);
         }
         sendReply(peer, reply);
     }
@@ -136,17 +151,26 @@ public final class LeaseGrantor {
 
     /** Returns how long a grant that this node has issued so far can still be used at {@code site}. */
     public long getGrantLeftNanos(VoterSet voters, int site) {
-        long untilNanos = earlierGrantsUntilNanos;
+        long leftNanos = earlierGrants.measureLeftNanos();
         if (!formerGrants.isEmpty()) {
-            formerGrants.values().removeIf(grant -> grant.untilNanos() <= context.getNowNanos());
             for (FormerGrant grant : formerGrants.values()) {
-                untilNanos = grant.site() == site ? Math.max(untilNanos, grant.untilNanos()) : untilNanos;
+                if (grant.site() == site) {
+                    leftNanos = Math.max(leftNanos, grant.countdown().measureLeftNanos());
+                }
             }
         }
         if (voters.isVoting(site)) {
-            untilNanos = Math.max(untilNanos, getHolder(voters.getMemberId(site)).grantedUntilNanos);
+            leftNanos = Math.max(
+                    leftNanos, getHolder(voters.getMemberId(site)).grant.measureLeftNanos());
         }
-        return Math.max(0, untilNanos - context.getNowNanos());
+        return leftNanos;
+    }
+
+    /** Records which grants a majority's clocks have seen end. Called once per tick. */
+    public void expireGrants() {
+        earlierGrants.measureLeftNanos();
+        holders.values().forEach(holder -> holder.grant.measureLeftNanos());
+        formerGrants.values().removeIf(grant -> grant.countdown().measureLeftNanos() == 0);
     }
 
     /** Counts the grants to each member that was a voter in {@code previous}, and is not now, as grants to its site. */
@@ -157,7 +181,8 @@ public final class LeaseGrantor {
                 int voterId = ShardRecords.getVoterId(previous.getShards(shard), site);
                 Holder holder = holders.get(voterId);
                 if (holder != null && voterId != ShardRecords.getVoterId(current.getShards(shard), site)) {
-                    formerGrants.put(voterId, new FormerGrant(site, current.getVersion(), holder.grantedUntilNanos));
+                    formerGrants.put(
+                            voterId, new FormerGrant(site, current.getVersion(), holder.grant.copyCountdown()));
                 }
             }
         }
@@ -188,6 +213,11 @@ public final class LeaseGrantor {
     }
 
     private Holder getHolder(int memberId) {
-        return holders.computeIfAbsent(memberId, _ -> new Holder());
+        Holder holder = holders.get(memberId);
+        if (holder == null) {
+            holder = new Holder(clocks.createCountdown());
+            holders.put(memberId, holder);
+        }
+        return holder;
     }
 }

@@ -1,9 +1,12 @@
 package io.kopra.core.coordinator;
 
 import io.kopra.core.NodeContext;
+import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.ClockEvidence;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.ListedChange;
@@ -30,6 +33,12 @@ public final class LeaseHolder {
         long cursor;
         long readerCursor;
         long lastReplyId;
+        /** The lease time at which the request for the current grant left. */
+        long requestedNanos;
+        /** The peer time at which the current grant started, and that of the reply that is being processed. */
+        long grantedPeerNanos;
+
+        long pendingGrantedPeerNanos;
         long usableUntilNanos;
         long shardMapVersion;
         boolean hasFencedEarlierIncarnations;
@@ -41,6 +50,7 @@ public final class LeaseHolder {
     private record UnfinishedList(Peer peer, int roundTripMicros, LeaseReply reply, int nextIndex) {}
 
     private final NodeContext context;
+    private final ClusterClocks clocks;
     private final PeerRecords peerRecords;
     private final BacklogReader backlog;
     private final Map<Integer, Grantor> grantors = new HashMap<>();
@@ -48,13 +58,49 @@ public final class LeaseHolder {
             Comparator.comparing((UnfinishedList list) -> list.reply().getHasMore())
                     .thenComparingInt(UnfinishedList::roundTripMicros));
 
-    public LeaseHolder(NodeContext context, PeerRecords peerRecords, BacklogReader backlog) {
+    public LeaseHolder(NodeContext context, ClusterClocks clocks, PeerRecords peerRecords, BacklogReader backlog) {
         this.context = context;
+        this.clocks = clocks;
         this.peerRecords = peerRecords;
         this.backlog = backlog;
     }
 
-    /** Returns whether this node holds usable grants from a majority of {@code voters}, itself included. */
+    /**
+     * Returns whether grants from a majority of {@code voters}, this node included, were valid when a request was sent, by
+     * this node's clock and by the sender's. The replica then knows of every commit that was acknowledged before that.
+     */
+    public boolean coversRequest(VoterSet voters, ClockEvidence evidence) {
+        int grantCount = 0;
+        for (int site = 0; site < voters.getSiteCount(); site++) {
+            Peer peer = voters.findPeer(site);
+            if (voters.isVoting(site)
+                    && (peer == null || coversRequest(peer, voters.getEpoch(), evidence))
+                    && ++grantCount == voters.getMajority()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean coversRequest(Peer peer, long epoch, ClockEvidence evidence) {
+        Grantor grantor = getGrantor(peer);
+        // An anchor that arrived after the lease request may have arrived after a pause that this node's clock missed.
+        if (evidence.getReceivedNanos() == 0
+                || evidence.getReceivedNanos() >= grantor.usableUntilNanos
+                || evidence.getAnchorNanos() >= grantor.requestedNanos
+                || grantor.shardMapVersion < epoch) {
+            return false;
+        }
+        long excessNanos = evidence.getAnchorAgeNanos() - (grantor.usableUntilNanos - grantor.requestedNanos);
+        // For an idle sender's old anchor, the grantor's clock tells how much of its age had passed before the grant.
+        return excessNanos < 0
+                || excessNanos
+                        < context.getIntervals()
+                                .subtractDriftMargin(clocks.measureAtPeerNanos(
+                                        peer, evidence.getAnchorNanos(), grantor.grantedPeerNanos));
+    }
+
+    /** Returns whether a majority of {@code voters} grants, by this node's clock alone. No read may rely on that. */
     public boolean hasMajorityGrant(VoterSet voters) {
         return hasMajorityGrant(voters, false);
     }
@@ -65,7 +111,7 @@ public final class LeaseHolder {
     }
 
     private boolean hasMajorityGrant(VoterSet voters, boolean requiresFence) {
-        long nowNanos = getLeaseNanos();
+        long nowNanos = clocks.getLeaseNanos();
         int grantingSites = voters.selectSites(peer -> {
             Grantor grantor = getGrantor(peer);
             return nowNanos < grantor.usableUntilNanos
@@ -81,11 +127,7 @@ public final class LeaseHolder {
     }
 
     public boolean hasGrant(Peer peer) {
-        return getLeaseNanos() < getGrantor(peer).usableUntilNanos;
-    }
-
-    private long getLeaseNanos() {
-        return context.runtime().environment().clock().getLeaseNanos();
+        return clocks.getLeaseNanos() < getGrantor(peer).usableUntilNanos;
     }
 
     /** Called with each heartbeat. */
@@ -110,7 +152,7 @@ public final class LeaseHolder {
         grantor.nextRequestNanos = nowNanos + context.getIntervals().getRetryNanos();
         PeerRecord durable = peerRecords.getDurableRecord(peer.getMemberId());
         LeaseRequest.Builder request = LeaseRequest.newBuilder()
-                .setSentNanos(getLeaseNanos())
+                .setSentNanos(clocks.getLeaseNanos())
                 .setDurableCursor(durable.getCursor())
                 .setDurableBacklogCursor(durable.getBacklogCursor())
                 .setCursor(grantor.cursor)
@@ -123,13 +165,14 @@ public final class LeaseHolder {
                         NodeMessage.newBuilder().setLeaseRequest(request).build());
     }
 
-    public void handleReply(Peer peer, LeaseReply reply) {
+    public void handleReply(Peer peer, LeaseReply reply, Frame frame) {
         Grantor grantor = getGrantor(peer);
         if (reply.getHolderIncarnation() != context.incarnation() || grantor.unprocessedCount > 0) {
             return;
         }
         grantor.lastReplyId = Math.max(grantor.lastReplyId, reply.getReplyId());
         backlog.recordBacklog(peer, reply.getBacklogSequence());
+        grantor.pendingGrantedPeerNanos = clocks.convertToPeerTime(frame, reply.getGrantedNanos());
         grantor.unprocessedCount = 1;
         boolean isStepScheduled = !unfinishedLists.isEmpty();
         processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));
@@ -191,9 +234,11 @@ public final class LeaseHolder {
         grantor.readerCursor = Math.max(grantor.readerCursor, reply.getReaderCursor());
         grantor.nextRequestNanos = 0;
         peerRecords.advanceCursor(peer.getMemberId(), grantor.cursor);
-        long usableUntilNanos = reply.getSentNanos()
-                + (long) (reply.getGrantNanos() * (1 - context.getIntervals().driftMargin()));
+        long usableUntilNanos =
+                reply.getSentNanos() + context.getIntervals().subtractDriftMargin(reply.getGrantNanos());
         if (reply.getGrantNanos() > 0 && usableUntilNanos > grantor.usableUntilNanos) {
+            grantor.requestedNanos = reply.getSentNanos();
+            grantor.grantedPeerNanos = grantor.pendingGrantedPeerNanos;
             grantor.usableUntilNanos = usableUntilNanos;
             grantor.shardMapVersion = reply.getShardMapVersion();
             grantor.hasFencedEarlierIncarnations = reply.getHasFencedEarlierIncarnations();

@@ -6,6 +6,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.NodeContext;
+import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
@@ -47,10 +48,15 @@ public final class Membership {
 
     /** {@code maxLeaseNanos} is the longest lease that this member has ever granted. */
     public Membership(
-            NodeContext context, Host host, ChangeLog changeLog, RecoveredState recovered, long maxLeaseNanos) {
+            NodeContext context,
+            ClusterClocks clocks,
+            Host host,
+            ChangeLog changeLog,
+            RecoveredState recovered,
+            long maxLeaseNanos) {
         this.context = context;
         controller = new Controller(context, new MapStore(context, host), this::sendMessage);
-        copier = new ShardCopier(context, this::sendMessage, changeLog);
+        copier = new ShardCopier(context, clocks, this::sendMessage, changeLog);
         source = new CopySource(context, this::sendMessage, maxLeaseNanos);
         cleaner = new ShardCleaner(context, recovered);
     }

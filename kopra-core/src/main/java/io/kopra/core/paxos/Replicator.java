@@ -1,6 +1,7 @@
 package io.kopra.core.paxos;
 
 import io.kopra.core.NodeContext;
+import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseGrantor;
@@ -62,17 +63,24 @@ public final class Replicator {
     private final Retention retention;
     private final Learner learner;
     private final LeaseGrantor grantor;
+    private final ClusterClocks clocks;
     private final WriteWindow window;
     private final WitnessSkipping skipping;
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
     public Replicator(
-            NodeContext context, Acceptor acceptor, Retention retention, Learner learner, LeaseGrantor grantor) {
+            NodeContext context,
+            Acceptor acceptor,
+            Retention retention,
+            Learner learner,
+            LeaseGrantor grantor,
+            ClusterClocks clocks) {
         this.context = context;
         this.acceptor = acceptor;
         this.retention = retention;
         this.learner = learner;
         this.grantor = grantor;
+        this.clocks = clocks;
         window = new WriteWindow(context.getIntervals(), context.runtime().events());
         skipping = new WitnessSkipping(context);
     }
@@ -303,10 +311,7 @@ public final class Replicator {
         Replication replication = findReplication(replica);
         if (replication != null && Ballots.isSame(replication.ballot, accepted.getBallot())) {
             replication.votes.recordAccepted(
-                    site,
-                    accepted,
-                    context.getNowNanos(),
-                    context.getIntervals().driftMargin());
+                    site, accepted, accepted.getGrantLeftMicrosCount() == 0 ? 0 : clocks.getLeaseNanos());
             if (replication.timedPosition != 0
                     && replication.votes.getMajorityPosition() >= replication.timedPosition) {
                 long roundTripNanos = context.getVoters(replica).getRoundTripMicros(context.getSite(), site) * 1000L;
@@ -348,10 +353,9 @@ public final class Replicator {
         int otherReaders = 0;
         for (; position < majorityPosition; position++) {
             int readerSites = replica.getStateAt(position).getPlacement().getReaderSites();
-            long deadlineNanos = replication.votes.computeReaderDeadlineNanos(position + 1, readerSites);
-            if (deadlineNanos > 0) {
-                if (deadlineNanos > context.getNowNanos()) {
-                    scheduleWake(replica, replication, deadlineNanos);
+            int unconfirmedReaders = replication.votes.findUnconfirmedReaders(position + 1, readerSites);
+            if (unconfirmedReaders != 0) {
+                if (!pollLeaseEnd(replica, replication, position + 1, unconfirmedReaders)) {
                     break;
                 }
                 context.countEvent(EventCounts.Event.LEASE_WAITS);
@@ -365,7 +369,7 @@ public final class Replicator {
         context.runtime().events().countEvents(EventCounts.Event.COMMITS, position - replica.getCommitPosition());
         retention.logProgress(replica, position, 0);
         retention.reportApplied(replica, context.getSite());
-        replication.votes.discardDeadlinesThrough(position);
+        replication.votes.discardReportsThrough(position);
         replication.progressNanos = context.getNowNanos();
         // Reads at a reader wait for this notice. Witnesses take it from the Settled message instead.
         GroupMessage notice = context.createMessage(replica)
@@ -376,12 +380,31 @@ public final class Replicator {
         context.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
     }
 
-    private void scheduleWake(Replica replica, Replication replication, long deadlineNanos) {
-        if (deadlineNanos != Long.MAX_VALUE
-                && (deadlineNanos < replication.wakeNanos || replication.wakeNanos <= context.getNowNanos())) {
-            replication.wakeNanos = deadlineNanos;
-            context.runtime().timers().scheduleAt(deadlineNanos, () -> advanceReplication(replica));
+    /**
+     * Returns whether the leases under which {@code readerSites} could miss {@code position} have ended, and otherwise
+     * schedules the next check. This node's clock only says when to ask: the clocks of a majority decide.
+     */
+    private boolean pollLeaseEnd(Replica replica, Replication replication, long position, int readerSites) {
+        long leaseNanos = clocks.getLeaseNanos();
+        long waitNanos = replication.votes.computeLeaseWaitNanos(position, readerSites, start -> leaseNanos - start);
+        if (waitNanos == Long.MAX_VALUE) {
+            return false;
         }
+        if (waitNanos == 0
+                && replication.votes.computeLeaseWaitNanos(position, readerSites, clocks::measureConfirmedNanos) == 0) {
+            return true;
+        }
+        if (waitNanos == 0 || (readerSites & ~context.getVoters(replica).getResponsiveSites()) != 0) {
+            clocks.requestProbes();
+        }
+        long nowNanos = context.getNowNanos();
+        long pollNanos = context.getIntervals().getLingerNanos();
+        long wakeNanos = nowNanos + (waitNanos == 0 ? pollNanos : waitNanos);
+        if (wakeNanos + pollNanos < replication.wakeNanos || replication.wakeNanos <= nowNanos) {
+            replication.wakeNanos = wakeNanos;
+            context.runtime().timers().scheduleAt(wakeNanos, () -> advanceReplication(replica));
+        }
+        return false;
     }
 
     private void settleEntries(Replica replica, Replication replication, long position) {

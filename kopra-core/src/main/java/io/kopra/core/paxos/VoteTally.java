@@ -5,6 +5,7 @@ import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The acknowledgements of one ballot in one epoch, and the commit rule. A position is committed when a majority has
@@ -13,13 +14,12 @@ import java.util.List;
 final class VoteTally {
     static final long NO_POSITION = -1;
 
-    /** When the grants that a voter issued before it accepted {@code position} end, by holder site. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared or shared.
-    private record GrantDeadlines(int voterSite, long position, long[] deadlineNanosBySite) {}
+    /** A vote that reports the time left on the grants that its sender issued before it, and its arrival in lease time. */
+    private record GrantReport(int voterSite, Accepted accepted, long receivedNanos) {}
 
     private final long[] acceptedPositions;
     private final long[] confirmedPositions;
-    private final List<GrantDeadlines> grantDeadlines = new ArrayList<>(0);
+    private final List<GrantReport> grantReports = new ArrayList<>(0);
 
     /** Takes every site to have accepted {@code position}, which is committed or {@link #NO_POSITION}. */
     VoteTally(int siteCount, long position) {
@@ -28,20 +28,17 @@ final class VoteTally {
         confirmedPositions = acceptedPositions.clone();
     }
 
-    void recordAccepted(int site, Accepted accepted, long nowNanos, double driftMargin) {
+    /** {@code receivedNanos} matters only if {@code accepted} reports grants. */
+    void recordAccepted(int site, Accepted accepted, long receivedNanos) {
         long position = accepted.getPosition();
         confirmedPositions[site] = Math.max(confirmedPositions[site], position);
-        // Only a voter's first deadline for a position counts. Later grants carry the position in their change list.
+        // Only a voter's first report for a position counts. Later grants carry the position in their change list.
         if (accepted.getIsMark() || position <= acceptedPositions[site]) {
             return;
         }
         acceptedPositions[site] = position;
         if (accepted.getGrantLeftMicrosCount() > 0) {
-            long[] deadlineNanos = new long[acceptedPositions.length];
-            Arrays.setAll(
-                    deadlineNanos,
-                    holder -> nowNanos + (long) (accepted.getGrantLeftMicros(holder) * 1000.0 * (1 + driftMargin)));
-            grantDeadlines.add(new GrantDeadlines(site, position, deadlineNanos));
+            grantReports.add(new GrantReport(site, accepted, receivedNanos));
         }
     }
 
@@ -62,35 +59,44 @@ final class VoteTally {
         return sites;
     }
 
+    /** Returns those of {@code readerSites} that have neither accepted nor marked {@code position}. */
+    int findUnconfirmedReaders(long position, int readerSites) {
+        int sites = 0;
+        for (int site = 0; site < confirmedPositions.length; site++) {
+            sites |= confirmedPositions[site] < position ? SiteSets.of(site) : 0;
+        }
+        return sites & readerSites;
+    }
+
     /**
-     * Returns the time from which none of {@code readerSites} can serve a read that misses {@code position}: 0 if all
-     * have confirmed it, and {@link Long#MAX_VALUE} if too few deadlines are known.
+     * Returns how long one of {@code readerSites} may still use grants that miss {@code position}: 0 if none can, and
+     * {@link Long#MAX_VALUE} if too few voters have reported. {@code measureElapsed} returns the time since a lease time.
      */
-    long computeReaderDeadlineNanos(long position, int readerSites) {
-        long deadlineNanos = 0;
+    long computeLeaseWaitNanos(long position, int readerSites, LongUnaryOperator measureElapsed) {
+        long waitNanos = 0;
         for (int reader = 0; reader < confirmedPositions.length; reader++) {
-            if (SiteSets.contains(readerSites, reader) && confirmedPositions[reader] < position) {
-                deadlineNanos = Math.max(deadlineNanos, computeLeaseEndNanos(position, reader));
+            if (SiteSets.contains(readerSites, reader)) {
+                waitNanos = Math.max(waitNanos, computeGrantLeftNanos(position, reader, measureElapsed));
             }
         }
-        return deadlineNanos;
+        return waitNanos;
     }
 
-    /** Returns when the reader's earlier grants have ended at a majority of the voters. */
-    private long computeLeaseEndNanos(long position, int reader) {
-        long[] negatedDeadlines = new long[acceptedPositions.length];
-        Arrays.fill(negatedDeadlines, -Long.MAX_VALUE);
-        for (GrantDeadlines deadlines : grantDeadlines) {
-            if (deadlines.position() >= position) {
-                int voter = deadlines.voterSite();
-                negatedDeadlines[voter] =
-                        Math.max(negatedDeadlines[voter], -deadlines.deadlineNanosBySite()[reader]);
+    /** Returns the time until the reader's earlier grants have ended at a majority of the voters. */
+    private long computeGrantLeftNanos(long position, int reader, LongUnaryOperator measureElapsed) {
+        long[] negatedLeftNanos = new long[acceptedPositions.length];
+        Arrays.fill(negatedLeftNanos, -Long.MAX_VALUE);
+        for (GrantReport report : grantReports) {
+            if (report.accepted().getPosition() >= position) {
+                long leftNanos = report.accepted().getGrantLeftMicros(reader) * 1000L
+                        - measureElapsed.applyAsLong(report.receivedNanos());
+                negatedLeftNanos[report.voterSite()] = Math.max(negatedLeftNanos[report.voterSite()], -leftNanos);
             }
         }
-        return -Quorums.selectMajorityValue(negatedDeadlines);
+        return -Quorums.selectMajorityValue(negatedLeftNanos);
     }
 
-    void discardDeadlinesThrough(long commitPosition) {
-        grantDeadlines.removeIf(deadlines -> deadlines.position() <= commitPosition);
+    void discardReportsThrough(long commitPosition) {
+        grantReports.removeIf(report -> report.accepted().getPosition() <= commitPosition);
     }
 }

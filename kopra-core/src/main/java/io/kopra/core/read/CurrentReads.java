@@ -65,9 +65,10 @@ public final class CurrentReads {
         lastQueryId = (long) context.incarnation() << 40;
     }
 
-    /** Returns whether the replica may take its barrier from its own log and mark at this moment. */
-    public boolean canReadLocally(Replica replica, VoterSet voters) {
-        return isReader(replica) && leases.hasMajorityGrant(voters);
+    /** Returns whether the replica may take the barrier for {@code call} from its own log and mark. */
+    public boolean canReadLocally(Replica replica, VoterSet voters, PendingCall call) {
+        return isReader(replica)
+                && leases.coversRequest(voters, call.getOrigin().clockEvidence());
     }
 
     private boolean isReader(Replica replica) {
@@ -79,7 +80,7 @@ public final class CurrentReads {
     /** Runs {@code onCurrent} when the replica is current for {@code call}, which may be at once. */
     public void awaitCurrent(Replica replica, VoterSet voters, PendingCall call, Runnable onCurrent) {
         Mark barrier = null;
-        if (canReadLocally(replica, voters)) {
+        if (canReadLocally(replica, voters, call)) {
             // A leader's own uncommitted entries have not been acknowledged, so it need not wait for them.
             barrier = context.isLeading(replica) && replica.getMark() == null
                     ? Ballots.createMark(replica.getAcceptedBallot(), replicator.getReadPosition(replica))

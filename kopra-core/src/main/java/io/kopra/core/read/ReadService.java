@@ -75,7 +75,7 @@ public final class ReadService {
         // After a leader change that this replica missed, it is probably no longer a reader.
         boolean hasMissedBallot = mark != null && Ballots.isHigher(mark.getBallot(), replica.getAcceptedBallot());
         promotion.countRead(replica, call.getOrigin().site());
-        if (hasMissedBallot || !currentReads.canReadLocally(replica, voters)) {
+        if (hasMissedBallot || !currentReads.canReadLocally(replica, voters, call)) {
             if (!voters.hasLiveMajority()) {
                 CallTable.failWithoutMajority(call, voters);
                 return;

@@ -7,6 +7,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.NodeContext;
+import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
@@ -37,6 +38,7 @@ public final class Forwarder {
     private record Forward(PendingCall call, int memberId, long deadlineNanos, boolean hasFallback) {}
 
     private final NodeContext context;
+    private final ClusterClocks clocks;
     private final Map<Long, Forward> forwards = new LinkedHashMap<>();
     /** The members that are not peers, and so have no heartbeats, and that have let a call time out. */
     private final Map<Integer, Long> unresponsiveUntilNanos = new HashMap<>();
@@ -44,8 +46,9 @@ public final class Forwarder {
     private final AbandonedCalls abandonedCalls;
     private long lastForwardId;
 
-    public Forwarder(NodeContext context) {
+    public Forwarder(NodeContext context, ClusterClocks clocks) {
         this.context = context;
+        this.clocks = clocks;
         abandonedCalls = new AbandonedCalls(context.runtime());
         lastForwardId = (long) context.incarnation() << 40;
     }
@@ -114,6 +117,9 @@ public final class Forwarder {
                 .setTimeoutMillis(Math.clamp(timeoutNanos / 1_000_000, 0, Integer.MAX_VALUE))
                 .setOriginSite(call.getOrigin().site())
                 .setDeclinedSites(declinedSites);
+        if (context.topology().findPeer(memberId) == null) {
+            forwarded.setClockEvidence(call.getOrigin().clockEvidence()); // Only a node of this site uses it.
+        }
         context.countEvent(EventCounts.Event.FORWARDED_REQUESTS);
         sendMessage(
                 memberId, NodeMessage.newBuilder().setForwardedCall(forwarded).build());
@@ -131,8 +137,11 @@ public final class Forwarder {
 
     public void handleCall(int memberId, ForwardedCall forwarded, CallTable calls) {
         long deadlineNanos = context.getNowNanos() + forwarded.getTimeoutMillis() * 1_000_000L;
-        PendingCall.Origin origin =
-                new PendingCall.Origin(forwarded.getOriginSite(), forwarded.getDeclinedSites(), deadlineNanos);
+        PendingCall.Origin origin = new PendingCall.Origin(
+                forwarded.getOriginSite(),
+                forwarded.getDeclinedSites(),
+                deadlineNanos,
+                clocks.getForwardedEvidence(memberId, forwarded.getClockEvidence()));
         long forwardId = forwarded.getForwardId();
         calls.admitCall(forwarded.getCall(), origin, response -> {
             ForwardedResponse.Builder reply =

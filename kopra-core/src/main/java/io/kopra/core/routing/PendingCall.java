@@ -5,6 +5,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.ClockEvidence;
 import java.util.function.Consumer;
 
 /** A request that has been admitted and not yet answered. The first response wins; later ones are ignored. */
@@ -24,8 +25,9 @@ public final class PendingCall {
      *
      * @param site the site of the node that received it from the client
      * @param declinedSites the sites that have passed it on
+     * @param clockEvidence in this node's lease time, unlike that of a forwarded {@link Call}
      */
-    public record Origin(int site, int declinedSites, long deadlineNanos) {}
+    public record Origin(int site, int declinedSites, long deadlineNanos, ClockEvidence clockEvidence) {}
 
     PendingCall(CallTable table, Call call, int shard, Origin origin, Consumer<Response> onResponse) {
         this.table = table;

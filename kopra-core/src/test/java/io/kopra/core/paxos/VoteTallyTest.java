@@ -16,11 +16,13 @@ class VoteTallyTest {
                 .setPosition(position)
                 .addAllGrantLeftMicros(Collections.nCopies(5, grantLeftMicros))
                 .build();
-        votes.recordAccepted(site, accepted, nowNanos, 0.5);
+        votes.recordAccepted(site, accepted, nowNanos);
     }
 
+    /** Returns the wait at time 0, which is its deadline. */
     private long computeDeadline(long position) {
-        return votes.computeReaderDeadlineNanos(position, SiteSets.of(READER));
+        return votes.computeLeaseWaitNanos(
+                position, votes.findUnconfirmedReaders(position, SiteSets.of(READER)), startNanos -> -startNanos);
     }
 
     @Test
@@ -37,20 +39,20 @@ class VoteTallyTest {
         recordAccept(0, 1, 0, 100);
         recordAccept(1, 1, 0, 100);
         votes.recordAccepted(
-                READER, Accepted.newBuilder().setPosition(1).setIsMark(true).build(), 0, 0);
+                READER, Accepted.newBuilder().setPosition(1).setIsMark(true).build(), 0);
         assertThat(computeDeadline(1)).isZero();
         assertThat(votes.getMajorityPosition()).isEqualTo(VoteTally.NO_POSITION);
     }
 
     @Test
-    void waitsUntilGrantsEndAtMajorityPlusMargin() {
+    void waitsUntilGrantsEndAtMajority() {
         recordAccept(0, 1, 1000, 2);
         recordAccept(1, 1, 1000, 8);
         assertThat(computeDeadline(1)).isEqualTo(Long.MAX_VALUE);
         recordAccept(2, 1, 1000, 4);
-        assertThat(computeDeadline(1)).isEqualTo(1000 + 12_000);
+        assertThat(computeDeadline(1)).isEqualTo(1000 + 8000);
         recordAccept(3, 1, 1000, 2);
-        assertThat(computeDeadline(1)).isEqualTo(1000 + 6000);
+        assertThat(computeDeadline(1)).isEqualTo(1000 + 4000);
     }
 
     @Test
@@ -60,7 +62,7 @@ class VoteTallyTest {
             recordAccept(site, 1, 50_000, 2);
             recordAccept(site, 2, 90_000, 2);
         }
-        assertThat(computeDeadline(1)).isEqualTo(3000);
-        assertThat(computeDeadline(2)).isEqualTo(93_000);
+        assertThat(computeDeadline(1)).isEqualTo(2000);
+        assertThat(computeDeadline(2)).isEqualTo(92_000);
     }
 }

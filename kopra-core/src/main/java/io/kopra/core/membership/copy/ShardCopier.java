@@ -2,6 +2,8 @@ package io.kopra.core.membership.copy;
 
 import io.kopra.api.proto.Member;
 import io.kopra.core.NodeContext;
+import io.kopra.core.clock.ClusterClocks;
+import io.kopra.core.clock.ConfirmedCountdown;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the shards that this node is joining, a bounded number at a time, and records each copy that is complete. */
 public final class ShardCopier {
@@ -28,10 +31,16 @@ public final class ShardCopier {
     private static final int MAX_CHUNK_BYTES = 2 << 20;
     private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
 
-    /** A shard whose data is here, and that waits for its change lists to be stored and for older leases to end. */
-    private record FinishedCopy(long joinEpoch, long listedSequence, long leaseEndNanos) {}
+    /**
+     * A shard whose data is here, and that waits for its change lists to be stored and for older leases to end.
+     *
+     * @param leaseWait null once the copy is being saved
+     */
+    private record FinishedCopy(
+            long joinEpoch, long listedSequence, @Nullable ConfirmedCountdown leaseWait) {}
 
     private final NodeContext context;
+    private final ClusterClocks clocks;
     private final Membership.Sender sender;
     private final ChangeLog changeLog;
     private final ArrayDeque<Integer> waitingShards = new ArrayDeque<>();
@@ -45,8 +54,9 @@ public final class ShardCopier {
     private boolean isLoaded;
     private long lastRequestId;
 
-    public ShardCopier(NodeContext context, Membership.Sender sender, ChangeLog changeLog) {
+    public ShardCopier(NodeContext context, ClusterClocks clocks, Membership.Sender sender, ChangeLog changeLog) {
         this.context = context;
+        this.clocks = clocks;
         this.sender = sender;
         this.changeLog = changeLog;
         lastRequestId = (long) context.incarnation() << 40;
@@ -97,7 +107,9 @@ public final class ShardCopier {
         List.copyOf(copies.values()).forEach(ShardCopy::retryStep);
         startCopies();
         finishedCopies.forEach((shard, copy) -> {
-            if (context.getNowNanos() >= copy.leaseEndNanos() && changeLog.isSettledThrough(copy.listedSequence())) {
+            if (copy.leaseWait() != null
+                    && copy.leaseWait().measureLeftNanos() == 0
+                    && changeLog.isSettledThrough(copy.listedSequence())) {
                 saveCopiedShard(shard, copy.joinEpoch());
             }
         });
@@ -130,16 +142,15 @@ public final class ShardCopier {
      */
     void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
         copies.remove(shard);
-        long waitNanos = (long) (maxLeaseNanos * (1 + context.getIntervals().driftMargin()));
-        finishedCopies.put(
-                shard,
-                new FinishedCopy(joinEpoch, context.batches().getOpenSequence(), context.getNowNanos() + waitNanos));
+        ConfirmedCountdown leaseWait = clocks.createCountdown();
+        leaseWait.restartCountdown(maxLeaseNanos);
+        finishedCopies.put(shard, new FinishedCopy(joinEpoch, context.batches().getOpenSequence(), leaseWait));
         context.batches().runAfterLazySync(() -> {});
         startCopies();
     }
 
     private void saveCopiedShard(int shard, long joinEpoch) {
-        finishedCopies.put(shard, new FinishedCopy(joinEpoch, 0, Long.MAX_VALUE));
+        finishedCopies.put(shard, new FinishedCopy(joinEpoch, 0, null));
         context.batches()
                 .saveMetadata(
                         StoreKeys.createShardValueKey(StoreKeys.COPIED_JOIN_EPOCHS, shard),

@@ -14,8 +14,8 @@ import java.util.function.IntPredicate;
 
 /** Follows the lease replies, to tell whether a holder can still use a grant that was issued before some moment. */
 final class GrantTracker {
-    /** {@code usableUntilNanos} is on the holder's clock, less the margin that the holder must leave. */
-    private record Grant(int holderIncarnation, long usableUntilNanos, long shardMapVersion) {}
+    /** {@code usableUntilNanos} is on the holder's clock, less its margin. A stop of that clock does not extend it. */
+    private record Grant(int holderIncarnation, long requestedNanos, long usableUntilNanos, long shardMapVersion) {}
 
     private record RunningMember(Machine machine, int incarnation) {}
 
@@ -43,7 +43,11 @@ final class GrantTracker {
                         new HashMap<>(grants.getOrDefault(frame.getSenderMemberId(), Map.of()));
                 issuedGrants.merge(
                         frame.getReceiverMemberId(),
-                        new Grant(reply.getHolderIncarnation(), usableUntilNanos, reply.getShardMapVersion()),
+                        new Grant(
+                                reply.getHolderIncarnation(),
+                                reply.getSentNanos(),
+                                usableUntilNanos,
+                                reply.getShardMapVersion()),
                         BinaryOperator.maxBy(GRANT_ORDER));
                 grants.put(frame.getSenderMemberId(), issuedGrants);
             }
@@ -68,7 +72,8 @@ final class GrantTracker {
                     && grant != null
                     && grant.shardMapVersion >= epochs.getLatestRecord().getEpoch()
                     && grant.holderIncarnation == holder.incarnation
-                    && holder.machine.getHardware().clock.getMonotonicNanos() < grant.usableUntilNanos;
+                    && holder.machine.getHardware().clock.computeUnstoppedNanos(grant.requestedNanos)
+                            < grant.usableUntilNanos;
         };
     }
 

@@ -25,4 +25,14 @@ public final class Hardware {
         clock = new SimulatedClock(scheduler);
         disk = new SimulatedDisk(random, beforeDiskOperation);
     }
+
+    /** Stops the event loop and the monotonic clocks, as a hypervisor can, until the returned action runs. */
+    public Runnable pauseWithClocks() {
+        Runnable resumeLoop = pause.addHold();
+        Runnable resumeClock = clock.addRateFactor(0);
+        return () -> {
+            resumeClock.run();
+            resumeLoop.run();
+        };
+    }
 }

@@ -116,12 +116,22 @@ public final class Machine {
 
     /** Submits {@code call}, and returns false if the node is down. A node that stops never responds. */
     public boolean submitCall(Call call, Consumer<Response> onResponse) {
-        return runOnNode(node -> {
-            cluster.getObserver().onCallSubmitted(this, call);
-            node.submitCall(call, response -> {
-                cluster.getObserver().onCallAnswered(this, call, response);
-                onResponse.accept(response);
-            });
+        return runOnNode(node -> executeCall(node, call, onResponse));
+    }
+
+    /** Like {@link #submitCall(Call, Consumer)}, with a timestamp from the client of {@code connection}. */
+    public boolean submitCall(Call.Builder call, SimulatedConnection connection, Consumer<Response> onResponse) {
+        return runOnNode(node -> executeCall(
+                node,
+                call.setClockEvidence(connection.recordRequest(this, node)).build(),
+                onResponse));
+    }
+
+    private void executeCall(Node node, Call call, Consumer<Response> onResponse) {
+        cluster.getObserver().onCallSubmitted(this, call);
+        node.submitCall(call, response -> {
+            cluster.getObserver().onCallAnswered(this, call, response);
+            onResponse.accept(response);
         });
     }
 

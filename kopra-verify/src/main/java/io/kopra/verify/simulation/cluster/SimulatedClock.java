@@ -2,6 +2,9 @@ package io.kopra.verify.simulation.cluster;
 
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.ThreadClock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The clocks of one machine, as functions of the true time. */
@@ -11,7 +14,14 @@ public final class SimulatedClock implements Clock {
 
     private static final long MAX_ORIGIN_NANOS = 1L << 50;
 
+    /** The clock showed {@code monotonicNanos} while it should have advanced by {@code missedNanos}. */
+    private record Stop(long monotonicNanos, long missedNanos) {}
+
     private final Scheduler scheduler;
+    private final List<Double> rateFactors = new ArrayList<>();
+    private final List<Stop> stops = new ArrayList<>();
+    private double rateFactor = 1;
+    private boolean hasHadFault;
     private long anchorTrueNanos;
     private long anchorMonotonicNanos = 1;
     private double rate = 1;
@@ -23,7 +33,7 @@ public final class SimulatedClock implements Clock {
 
     @Override
     public long getMonotonicNanos() {
-        return anchorMonotonicNanos + (long) ((scheduler.getNowNanos() - anchorTrueNanos) * rate);
+        return anchorMonotonicNanos + (long) ((scheduler.getNowNanos() - anchorTrueNanos) * rate * rateFactor);
     }
 
     @Override
@@ -53,6 +63,39 @@ public final class SimulatedClock implements Clock {
         this.rate = rate;
     }
 
+    /** Multiplies the rate by {@code factor} until the returned action runs. Of overlapping factors, the lowest counts. */
+    public Runnable addRateFactor(double factor) {
+        hasHadFault = true;
+        rateFactors.add(factor);
+        updateRateFactor();
+        return () -> {
+            rateFactors.remove(factor);
+            updateRateFactor();
+        };
+    }
+
+    private void updateRateFactor() {
+        setAnchor(getMonotonicNanos());
+        rateFactor = rateFactors.isEmpty() ? 1 : Collections.min(rateFactors);
+    }
+
+    public boolean hasHadFault() {
+        return hasHadFault;
+    }
+
+    /** Returns the time that the clock would show if it had not stopped since it showed {@code startNanos}. */
+    public long computeUnstoppedNanos(long startNanos) {
+        long missedNanos = getCurrentStopNanos();
+        for (Stop stop : stops) {
+            missedNanos += stop.monotonicNanos() >= startNanos ? stop.missedNanos() : 0;
+        }
+        return getMonotonicNanos() + missedNanos;
+    }
+
+    private long getCurrentStopNanos() {
+        return rateFactor == 0 ? (long) ((scheduler.getNowNanos() - anchorTrueNanos) * rate) : 0;
+    }
+
     public void stepWallClock(long deltaMillis) {
         wallOffsetMillis += deltaMillis;
     }
@@ -60,14 +103,18 @@ public final class SimulatedClock implements Clock {
     /** Monotonic times of different processes are unrelated; a small origin resembles a fresh boot. */
     void drawOrigin(SeededRandom random) {
         setAnchor(random.drawLogUniform(1, MAX_ORIGIN_NANOS));
+        stops.clear();
     }
 
     /** Returns the true time until this clock shows {@code monotonicNanos}, at its present rate. */
     long computeDelayNanos(long monotonicNanos) {
-        return (long) Math.ceil((monotonicNanos - getMonotonicNanos()) / rate);
+        return (long) Math.ceil((monotonicNanos - getMonotonicNanos()) / (rate * rateFactor));
     }
 
     private void setAnchor(long monotonicNanos) {
+        if (rateFactor == 0) {
+            stops.add(new Stop(anchorMonotonicNanos, getCurrentStopNanos()));
+        }
         anchorMonotonicNanos = monotonicNanos;
         anchorTrueNanos = scheduler.getNowNanos();
     }

@@ -16,6 +16,8 @@ public enum FaultKind {
     PAUSE_INSIDE_ITERATION(ProcessFaults::pauseInsideIteration),
     SLOW_WORKERS(ProcessFaults::slowWorkers),
     CLOCK_DRIFT(ProcessFaults::driftClocks),
+    STOPPED_CLOCK(ClockFaults::pauseWithClocks),
+    FAST_CLOCK(ClockFaults::accelerateClock),
     WALL_CLOCK_STEP(ProcessFaults::stepWallClock),
     PARTITION(NetworkFaults::partitionNetwork),
     PARTIAL_PARTITION(NetworkFaults::cutRandomLinks),

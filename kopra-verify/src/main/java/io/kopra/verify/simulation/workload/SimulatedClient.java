@@ -12,6 +12,8 @@ import io.kopra.verify.simulation.cluster.Scheduler;
 import io.kopra.verify.simulation.cluster.SeededRandom;
 import io.kopra.verify.simulation.cluster.SimulatedClock;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
+import io.kopra.verify.simulation.cluster.SimulatedConnection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
@@ -33,6 +35,8 @@ public final class SimulatedClient {
     /** The longest timeout of one copy of a request. */
     public static final int COPY_TIMEOUT_LEASES = 3;
 
+    private static final int CONNECTION_COUNT = 8;
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SeededRandom random;
@@ -40,6 +44,8 @@ public final class SimulatedClient {
     private final long leaseNanos;
     private final int siteCount;
     private final SortedMap<String, Long> endingCounts = new TreeMap<>();
+    private final List<SimulatedConnection> connections = new ArrayList<>();
+    private boolean variesConnections;
     private double lossProbability;
     private long lastRequestId;
     private long operationCount;
@@ -52,6 +58,14 @@ public final class SimulatedClient {
         this.listener = listener;
         this.leaseNanos = cluster.getSettings().getLeaseNanos();
         this.siteCount = cluster.getSettings().topology().getSiteCount();
+        for (int index = 0; index < CONNECTION_COUNT; index++) {
+            connections.add(new SimulatedConnection(cluster));
+        }
+    }
+
+    /** Sets whether some requests come on connections that are rarely used, or are new, or carry no timestamps. */
+    public void setVariesConnections(boolean variesConnections) {
+        this.variesConnections = variesConnections;
     }
 
     /** Sets the chance that a request is lost, that it is held up until after its resend, and that a reply is lost. */
@@ -91,8 +105,13 @@ public final class SimulatedClient {
     public boolean submitCopy(Machine machine, Request request, long timeoutNanos, Consumer<Response> onResponse) {
         Request.Builder copy = request.toBuilder().setRequestId(++lastRequestId).setTimeoutMillis((int)
                 Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
-        return machine.submitCall(
-                Call.newBuilder().setRequest(copy).setIsPrivileged(true).build(), onResponse);
+        Call.Builder call = Call.newBuilder().setRequest(copy).setIsPrivileged(true);
+        return switch (variesConnections ? random.nextInt(16) : -1) {
+            case 0 -> machine.submitCall(call.build(), onResponse);
+            case 1 -> machine.submitCall(call, new SimulatedConnection(cluster), onResponse);
+            case 2, 3 -> machine.submitCall(call, random.drawElement(connections), onResponse);
+            default -> machine.submitCall(call, connections.getFirst(), onResponse);
+        };
     }
 
     private final class Execution {

@@ -74,6 +74,7 @@ public final class Workload {
             cluster.addObserver(new CommitProbe(cluster, registry, client, random, () -> isRunning));
         }
         client.setLossProbability(random.drawElement(List.of(0.0, 0.02, 0.1)));
+        client.setVariesConnections(true);
         long burstNanos = cluster.getSettings().latency().maxRoundTripNanos();
         for (int arrivalCount = 0; arrivalCount < ARRIVAL_COUNT; ) {
             // The first groups are hot, and the last are idle most of the time.
@@ -89,6 +90,7 @@ public final class Workload {
         isRunning = false;
         client.abandonRequests();
         client.setLossProbability(0);
+        client.setVariesConnections(false);
     }
 
     Action drawAction(long knownCount, boolean mayHaveGuard) {

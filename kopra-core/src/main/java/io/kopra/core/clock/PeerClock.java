@@ -1,0 +1,66 @@
+package io.kopra.core.clock;
+
+import io.kopra.core.proto.Frame;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What this node knows of one member's clock. <i>Peer time</i> is that clock, shifted at each of the member's restarts so
+ * that it continues from its last known value. It never advances faster than the member's clock.
+ */
+final class PeerClock {
+    /** About 50 leases at one probe a tick, and 5 at the highest rate. Dropping a sample only shortens a measurement. */
+    private static final int MAX_SAMPLES = 512;
+
+    /** By the lease time at which a probe left this node: an upper bound of the peer time at that moment. */
+    private final NavigableMap<Long, Long> samples = new TreeMap<>();
+
+    private int incarnation;
+    private long runId;
+    private long offsetNanos;
+    /** A lower bound of the present peer time. */
+    private long latestNanos;
+
+    /** Takes the timestamp of {@code frame}, and returns whether the frame is the first of a new process. */
+    boolean recordFrame(Frame frame) {
+        boolean isNewRun = frame.getSenderIncarnation() >= incarnation && !isFromLatestRun(frame);
+        if (isNewRun) {
+            incarnation = frame.getSenderIncarnation();
+            runId = frame.getSenderRunId();
+            offsetNanos = latestNanos - frame.getSentNanos();
+        }
+        latestNanos = Math.max(latestNanos, convertToPeerTime(frame, frame.getSentNanos()));
+        return isNewRun;
+    }
+
+    boolean isFromLatestRun(Frame frame) {
+        return frame.getSenderIncarnation() == incarnation && frame.getSenderRunId() == runId;
+    }
+
+    /** Returns a lower bound of the peer time at which the sender of {@code frame} read {@code leaseNanos}. */
+    long convertToPeerTime(Frame frame, long leaseNanos) {
+        return isFromLatestRun(frame) ? leaseNanos + offsetNanos : 0;
+    }
+
+    long getLatestNanos() {
+        return latestNanos;
+    }
+
+    /** Called after {@link #recordFrame} for the frame that carried the reply. */
+    void recordProbeReply(long probeSentNanos) {
+        samples.merge(probeSentNanos, latestNanos, Math::max);
+        if (samples.size() > MAX_SAMPLES) {
+            samples.pollFirstEntry();
+        }
+    }
+
+    /**
+     * Returns a lower bound of the peer time from this node's lease time {@code startNanos} to {@code peerEndNanos}. A
+     * probe with the same lease time does not count: on a stopped clock, it may have left long before.
+     */
+    long measureNanos(long startNanos, long peerEndNanos) {
+        Map.Entry<Long, Long> sample = samples.higherEntry(startNanos);
+        return sample == null ? 0 : Math.max(0, peerEndNanos - sample.getValue());
+    }
+}

@@ -30,6 +30,15 @@ public final class Limits {
     /** The sum of the keys and values that one read request returns. */
     public static final int MAX_READ_BYTES = 16 << 20;
 
+    /**
+     * The rows that one read request, procedure call or conditional write reads. Each counts as its key and value plus
+     * {@link #ROW_OVERHEAD_BYTES}.
+     */
+    public static final int MAX_READ_MEMORY_BYTES = 64 << 20;
+
+    /** The memory that a node's objects take for one row. */
+    public static final int ROW_OVERHEAD_BYTES = 200;
+
     /** An encoded request, response or batch: the largest transaction or read, plus its framing. */
     public static final int MAX_WIRE_MESSAGE_BYTES = 24 << 20;
 

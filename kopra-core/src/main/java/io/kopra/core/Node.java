@@ -23,6 +23,7 @@ import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.read.ConnectionPins;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Recovery;
@@ -45,6 +46,8 @@ public final class Node {
     private final NodeRuntime runtime;
     private final Evaluator evaluator;
     private final BatchWriter batches;
+    private final ConnectionPins connectionPins =
+            new ConnectionPins((call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse));
     /** Null once the node runs. */
     private @Nullable RecoveredState recovered;
 
@@ -152,11 +155,10 @@ public final class Node {
     /** Validates and executes {@code call}. Responds exactly once, with its request id, at most a tick after its timeout. */
     public void submitCall(Call call, Consumer<Response> onResponse) {
         Request request = call.getRequest();
-        RunningNode target;
         try {
             RequestValidator.validateRequest(request);
             Authorities.checkAccess(Authorities.getAuthority(call), request.getGroupId());
-            target = getRunningNode();
+            RunningNode _ = getRunningNode();
         } catch (KopraException e) {
             onResponse.accept(Response.newBuilder()
                     .setRequestId(request.getRequestId())
@@ -164,7 +166,12 @@ public final class Node {
                     .build());
             return;
         }
-        target.getRoles().submitCall(call, onResponse);
+        connectionPins.submitCall(call, onResponse);
+    }
+
+    /** Releases what the calls with this {@link Call#getConnectionId} hold. Called after the last of them is submitted. */
+    public void closeConnection(long connectionId) {
+        connectionPins.closeConnection(connectionId);
     }
 
     /**

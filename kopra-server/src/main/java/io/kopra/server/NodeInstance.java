@@ -169,7 +169,8 @@ final class NodeInstance {
                         loop,
                         requests,
                         monitor::getShardMap,
-                        Intervals.fromTiming(config.protocol().timing())),
+                        Intervals.fromTiming(config.protocol().timing()),
+                        node::closeConnection),
                 new AdminService(
                         loop,
                         node,

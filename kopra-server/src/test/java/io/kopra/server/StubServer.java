@@ -86,7 +86,7 @@ public final class StubServer implements AutoCloseable {
                 .setClusterId(CLUSTER_ID)
                 .setVersion(SHARD_MAP_VERSION)
                 .build();
-        kopraService = new KopraService(loop, requests, () -> shardMap, Intervals.fromTiming(Timing.DEFAULT));
+        kopraService = new KopraService(loop, requests, () -> shardMap, Intervals.fromTiming(Timing.DEFAULT), _ -> {});
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
             @Override
             public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {

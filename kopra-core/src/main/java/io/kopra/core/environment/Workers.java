@@ -18,4 +18,9 @@ public interface Workers {
     default <T> void submitShortJob(Supplier<T> job, Consumer<T> onResult) {
         submitJob(job, onResult);
     }
+
+    /** Returns the number of jobs that can compute at the same time. */
+    default int getProcessorCount() {
+        return 1;
+    }
 }

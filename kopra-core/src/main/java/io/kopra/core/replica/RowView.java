@@ -21,7 +21,7 @@ public final class RowView implements RowReader, AutoCloseable {
     private final StoreSnapshot snapshot;
     private final ByteString groupKey;
     private final RowOverlay overlay;
-    private final RowReader storedRows = new StoredRows();
+    private final RowReader storedRows = new StoredRows((_, _) -> true);
 
     public RowView(StoreSnapshot snapshot, ByteString groupKey, RowOverlay overlay) {
         this.snapshot = snapshot;
@@ -37,6 +37,11 @@ public final class RowView implements RowReader, AutoCloseable {
     @Override
     public QueryResult scanRows(Scan scan) {
         return overlay.readThrough(storedRows).scanRows(scan);
+    }
+
+    /** Shows each stored row to {@code monitor}. If that returns false, the page is wrong and must be discarded. */
+    public QueryResult scanRows(Scan scan, StoreSnapshot.RowVisitor monitor) {
+        return overlay.readThrough(new StoredRows(monitor)).scanRows(scan);
     }
 
     /** Returns whether a get of {@code key} would need no disk and no decoding of effects. It never blocks. */
@@ -78,6 +83,12 @@ public final class RowView implements RowReader, AutoCloseable {
     }
 
     private final class StoredRows implements RowReader {
+        private final StoreSnapshot.RowVisitor monitor;
+
+        StoredRows(StoreSnapshot.RowVisitor monitor) {
+            this.monitor = monitor;
+        }
+
         @Override
         public @Nullable ByteString getValue(ByteString key) {
             return snapshot.getValue(Table.ROWS, groupKey.concat(key));
@@ -94,7 +105,7 @@ public final class RowView implements RowReader, AutoCloseable {
                     start,
                     end,
                     scan.getIsReverse(),
-                    (key, value) -> page.addRow(key.substring(groupKey.size()), value));
+                    (key, value) -> monitor.visitRow(key, value) && page.addRow(key.substring(groupKey.size()), value));
             return page.build();
         }
     }

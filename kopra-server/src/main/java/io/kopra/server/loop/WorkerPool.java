@@ -69,6 +69,11 @@ final class WorkerPool implements Workers {
         finishedJobs.add(shortJob);
     }
 
+    @Override
+    public int getProcessorCount() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
     /** Starts a new set of jobs for {@link #hasJobsInRound}, so that a slow job delays only one iteration. */
     void startRound() {
         round++;

@@ -8,7 +8,10 @@ import io.kopra.server.loop.SystemClock;
 import io.kopra.server.transport.IoThreads;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the response bytes that wait for one connection's client to read them, and the bytes of its unfinished
@@ -23,6 +26,9 @@ final class ClientConnection {
     private static final long KEEPING_UP_BYTES = 256 << 10;
     private static final Attributes.Key<ClientConnection> KEY = Attributes.Key.create("kopra-connection");
 
+    /** Random, because other nodes tell connections apart by it too. */
+    private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+
     private final Executor ioThread;
     private final SenderClock clock;
     private final AtomicLong totalUnsentBytes;
@@ -36,7 +42,8 @@ final class ClientConnection {
     }
 
     /** Returns a filter that attaches an instance to each connection of a server. */
-    static ServerTransportFilter createFilter(IoThreads ioThreads, Intervals intervals, AtomicLong totalUnsentBytes) {
+    static ServerTransportFilter createFilter(
+            IoThreads ioThreads, Intervals intervals, AtomicLong totalUnsentBytes, LongConsumer onClosed) {
         return new ServerTransportFilter() {
             @Override
             public Attributes transportReady(Attributes attributes) {
@@ -49,11 +56,23 @@ final class ClientConnection {
                                         totalUnsentBytes))
                         .build();
             }
+
+            @Override
+            public void transportTerminated(@Nullable Attributes attributes) {
+                ClientConnection connection = attributes == null ? null : attributes.get(KEY);
+                if (connection != null) {
+                    onClosed.accept(connection.id);
+                }
+            }
         };
     }
 
     static ClientConnection getConnection(Attributes callAttributes) {
         return Objects.requireNonNull(callAttributes.get(KEY));
+    }
+
+    long getId() {
+        return id;
     }
 
     /** Returns the client's clock, which only the connection's I/O thread may use. */

@@ -69,7 +69,7 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
     final RequestQueue.Submission createSubmission() {
         AtomicReference<@Nullable DataCall<R>> reference = openCall;
         long arrivalNanos = System.nanoTime();
-        return requests.createSubmission(AccessControl.getIdentity(call), connection.getClock(), response -> {
+        return requests.createSubmission(AccessControl.getIdentity(call), connection, response -> {
             DataCall<R> receiver = reference.get();
             if (receiver != null) {
                 receiver.admitResponse(response, arrivalNanos);

@@ -11,11 +11,13 @@ import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Priority;
 import io.kopra.server.transport.IoThreads;
 import io.kopra.server.transport.ServiceDefinitions;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The data API. */
@@ -24,10 +26,17 @@ public final class KopraService {
     private final RequestQueue requests;
     private final Supplier<ShardMap> shardMap;
     private final Intervals intervals;
+    private final LongConsumer onConnectionClosed;
     private final AtomicLong unsentBytes = new AtomicLong();
 
     /** {@code shardMap} is called on any thread, and has version 0 while the node is empty. */
-    public KopraService(EventLoop loop, RequestQueue requests, Supplier<ShardMap> shardMap, Intervals intervals) {
+    public KopraService(
+            EventLoop loop,
+            RequestQueue requests,
+            Supplier<ShardMap> shardMap,
+            Intervals intervals,
+            LongConsumer onConnectionClosed) {
+        this.onConnectionClosed = onConnectionClosed;
         this.loop = loop;
         this.requests = requests;
         this.shardMap = shardMap;
@@ -47,7 +56,11 @@ public final class KopraService {
     }
 
     ServerTransportFilter createConnectionFilter(IoThreads ioThreads) {
-        return ClientConnection.createFilter(ioThreads, intervals, unsentBytes);
+        return ClientConnection.createFilter(
+                ioThreads,
+                intervals,
+                unsentBytes,
+                connectionId -> loop.submitEvent(Priority.CLIENT, () -> onConnectionClosed.accept(connectionId)));
     }
 
     /** Returns the response bytes that wait for clients to read them. */

@@ -5,7 +5,6 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.core.clock.SenderClock;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.runtime.RateThreshold;
@@ -76,8 +75,8 @@ public final class RequestQueue {
     }
 
     /** Returns a collector for the requests of one message. {@code onResponse} runs on the event loop. */
-    Submission createSubmission(Identity identity, SenderClock clientClock, Consumer<Response> onResponse) {
-        return new Submission(identity, clientClock, onResponse);
+    Submission createSubmission(Identity identity, ClientConnection connection, Consumer<Response> onResponse) {
+        return new Submission(identity, connection, onResponse);
     }
 
     /** Returns whether a response may wait for others to the same client. Called on the event loop. */
@@ -96,22 +95,22 @@ public final class RequestQueue {
     /** Used by one I/O thread, which ends with {@link #flush}. */
     final class Submission {
         private final Identity identity;
-        private final SenderClock clientClock;
+        private final ClientConnection connection;
         private final Consumer<Response> onResponse;
         private final long arrivalNanos = System.nanoTime();
         private List<Call> calls = new ArrayList<>();
         private long callBytes;
         private ClockEvidence clockEvidence = ClockEvidence.getDefaultInstance();
 
-        private Submission(Identity identity, SenderClock clientClock, Consumer<Response> onResponse) {
+        private Submission(Identity identity, ClientConnection connection, Consumer<Response> onResponse) {
             this.identity = identity;
-            this.clientClock = clientClock;
+            this.connection = connection;
             this.onResponse = onResponse;
         }
 
         /** Records the client's timestamp of the requests that follow, or 0 if they have none. */
         void recordTimestamp(long sentNanos) {
-            clockEvidence = clientClock.recordMessage(sentNanos);
+            clockEvidence = connection.getClock().recordMessage(sentNanos);
         }
 
         /** Decodes and admits a request, unless its batch has an error. Returns null, or the response if it is refused. */
@@ -178,6 +177,7 @@ public final class RequestQueue {
                     .setRequest(request)
                     .setExpansionBytes(expansionBytes)
                     .setClockEvidence(clockEvidence)
+                    .setConnectionId(connection.getId())
                     .setGroupPrefix(identity.groupPrefix())
                     .setIsPrivileged(identity.hasRole(Identity.Role.ADMIN))
                     .build());

@@ -1,0 +1,92 @@
+package io.kopra.core.read;
+
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Tracks the pins that this node's client connections use, and tells the node that holds each pin, which may be another
+ * one, when the connection closes.
+ */
+public final class ConnectionPins {
+    /** An older pin is left to its idle timeout. */
+    private static final int MAX_TRACKED_PINS = 16_384;
+
+    /** A connection with unanswered reads that create or use a pin. */
+    private static final class Connection {
+        int pendingReadCount;
+        boolean isClosed;
+    }
+
+    private final BiConsumer<Call, Consumer<Response>> callHandler;
+    private final Map<Long, Connection> connectionsById = new HashMap<>();
+    private final LinkedHashMap<Long, Call> closeNoticesByPinId = new LinkedHashMap<>();
+
+    public ConnectionPins(BiConsumer<Call, Consumer<Response>> callHandler) {
+        this.callHandler = callHandler;
+    }
+
+    /** Passes a client's call to the call handler, and records the pin that its response names. */
+    public void submitCall(Call call, Consumer<Response> onResponse) {
+        ReadRequest read = call.getRequest().getRead();
+        long connectionId = call.getConnectionId();
+        if (connectionId == 0 || (!read.getCreatesPin() && read.getPinId() == 0)) {
+            callHandler.accept(call, onResponse);
+            return;
+        }
+        Connection connection = connectionsById.computeIfAbsent(connectionId, _ -> new Connection());
+        connection.pendingReadCount++;
+        callHandler.accept(call, response -> {
+            if (--connection.pendingReadCount == 0) {
+                connectionsById.remove(connectionId);
+            }
+            if (read.getReleasesPin() && !response.hasError()) {
+                closeNoticesByPinId.remove(read.getPinId());
+            } else if (response.getPinId() != 0) {
+                trackPin(connection, call, response.getPinId());
+            }
+            onResponse.accept(response);
+        });
+    }
+
+    public void closeConnection(long connectionId) {
+        Connection connection = connectionsById.get(connectionId);
+        if (connection != null) {
+            connection.isClosed = true;
+        }
+        List<Call> notices = new ArrayList<>();
+        closeNoticesByPinId
+                .values()
+                .removeIf(notice -> notice.getConnectionId() == connectionId && notices.add(notice));
+        notices.forEach(notice -> callHandler.accept(notice, _ -> {}));
+    }
+
+    private void trackPin(Connection connection, Call call, long pinId) {
+        Call notice = Call.newBuilder()
+                .setRequest(Request.newBuilder()
+                        .setGroupId(call.getRequest().getGroupId())
+                        .setRead(ReadRequest.newBuilder()
+                                .setConsistency(Consistency.PINNED)
+                                .setPinId(pinId)))
+                .setConnectionId(call.getConnectionId())
+                .setIsConnectionClosed(true)
+                .build();
+        if (connection.isClosed) {
+            callHandler.accept(notice, _ -> {});
+            return;
+        }
+        closeNoticesByPinId.putLast(pinId, notice);
+        if (closeNoticesByPinId.size() > MAX_TRACKED_PINS) {
+            closeNoticesByPinId.pollFirstEntry();
+        }
+    }
+}

@@ -115,7 +115,13 @@ public final class RequestValidator {
             case CONDITIONAL_WRITE -> validateConditionalWrite(commit.getConditionalWrite(), 0);
             case RESOLVE_DEAD_LETTER ->
                 validateKey(commit.getResolveDeadLetter().getDeadLetterId());
-            case RESTORE_CHUNK -> validateRows(commit.getRestoreChunk().getRowsList());
+            case RESTORE_CHUNK -> {
+                validateRows(commit.getRestoreChunk().getRowsList());
+                checkLimit(
+                        "Transaction row count",
+                        commit.getRestoreChunk().getTransactionRowsCount(),
+                        Limits.MAX_MUTATIONS);
+            }
             case ACTION_NOT_SET -> throw createInvalidException("Commit has no action");
             default -> {} // The remaining actions are checked against the group's state.
         }

@@ -70,8 +70,12 @@ public final class RetryState {
             return finishDecided(newResponse);
         }
         return switch (newResponse.getError().getCode()) {
-            case STALE_POSITION, CONDITION_FAILED, PROCEDURE_FAILED, LIMIT_EXCEEDED, INVALID_REQUEST ->
-                finishDecided(newResponse);
+            case STALE_POSITION,
+                    CONDITION_FAILED,
+                    PROCEDURE_FAILED,
+                    LIMIT_EXCEEDED,
+                    INVALID_REQUEST,
+                    TRANSACTION_UNDONE -> finishDecided(newResponse);
             // Without a position the refusal is the connection's, and says nothing about a copy on another one.
             case PERMISSION_DENIED ->
                 newResponse.getPosition() > 0 ? finishDecided(newResponse) : finishWithResponse(newResponse);

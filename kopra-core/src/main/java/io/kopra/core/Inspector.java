@@ -16,10 +16,12 @@ import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.transaction.ClientPositions;
 import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /** Describes a running node and its replicas to an operator. */
 final class Inspector {
@@ -86,15 +88,17 @@ final class Inspector {
     private ReplicaStatus.Builder describeReplica(Replica replica) {
         Placement placement = replica.getState().getPlacement();
         Mark mark = replica.getMark();
+        LongUnaryOperator toClientPosition = position ->
+                ClientPositions.computePosition(position, context.getShardOffset(replica), replica.getState());
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .addAllFullSites(topology.listSiteNames(Placements.getRowSites(placement)))
                 .addAllReaderSites(topology.listSiteNames(placement.getReaderSites()))
                 .setIsLeader(context.isLeading(replica))
                 .setHasRows(replica.hasRows())
-                .setLastPosition(replica.getLastPosition())
-                .setCommitPosition(replica.getCommitPosition())
-                .setStablePosition(replica.getStablePosition())
-                .setMarkedPosition(mark == null ? 0 : mark.getPosition())
+                .setLastPosition(toClientPosition.applyAsLong(replica.getLastPosition()))
+                .setCommitPosition(context.getClientPosition(replica))
+                .setStablePosition(toClientPosition.applyAsLong(replica.getStablePosition()))
+                .setMarkedPosition(mark == null ? 0 : toClientPosition.applyAsLong(mark.getPosition()))
                 .setWaitingRequestCount(roles.writes.countWaitingWrites(replica))
                 .setOutboxMessageCount(replica.getState().getOutboxMessageCount())
                 .addAllProblems(listProblems(replica));

@@ -14,6 +14,7 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.ClientPositions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,22 @@ public record NodeContext(
     /** Returns the voters of a replica that this node is known to vote for. */
     public VoterSet getVoters(Replica replica) {
         return Objects.requireNonNull(findVoters(replica));
+    }
+
+    /** See {@link ClientPositions#computeShardOffset}. */
+    public long getShardOffset(Replica replica) {
+        return ClientPositions.computeShardOffset(topology.getShardMap(), replica.getShard());
+    }
+
+    /** Returns what turns the replica's log positions into client positions. */
+    public long getPositionOffset(Replica replica) {
+        return ClientPositions.computeOffset(getShardOffset(replica), replica.getState());
+    }
+
+    /** Returns the replica's commit position as requests and responses name it. */
+    public long getClientPosition(Replica replica) {
+        return ClientPositions.computePosition(
+                replica.getCommitPosition(), getShardOffset(replica), replica.getState());
     }
 
     public Ballot createBallot(int round) {

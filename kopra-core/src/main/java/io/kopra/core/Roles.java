@@ -130,7 +130,7 @@ final class Roles {
                 context.runtime().settings().capacity().maxBufferedBytes() / 2,
                 OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
         writes = new WritePipeline(context, elections, replicator, currentReads, placementPolicy, evaluator, outboxes);
-        watches = new WatchService(context, leases, repairer);
+        watches = new WatchService(context, leases, currentReads, repairer);
         router = new Router(context, leaderChoice, forwarder, reads, writes, watches, repairer);
         calls = new CallTable(context, router::routeCall);
     }

@@ -1,8 +1,12 @@
 package io.kopra.cli.backup;
 
+import io.kopra.api.Positions;
 import io.kopra.api.RequestValidator;
 import io.kopra.api.proto.ImportRows;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.KopraClient;
 import io.kopra.core.proto.Authority;
@@ -28,14 +32,20 @@ public final class BackupRestorer {
     }
 
     /** Replaces the user rows of {@code targetGroupId}, and returns the position from which they are visible. */
-    public long restoreGroup(String groupId, String targetGroupId) throws IOException {
+    public long restoreGroup(String groupId, String targetGroupId, ShardMap shardMap) throws IOException {
         RequestValidator.validateGroupId(targetGroupId);
         Authorities.checkAccess(Authority.getDefaultInstance(), targetGroupId);
         AtomicLong position = new AtomicLong();
         try (GroupTasks tasks = new GroupTasks()) {
             backup.visitChunks("Restoring", chunk -> {
                 if (chunk.getGroupId().equals(groupId)) {
-                    submitTask(tasks, chunk, () -> position.set(chunkRestorer.restoreRows(targetGroupId, chunk)));
+                    RestoreChunk.Builder request = RestoreChunk.newBuilder();
+                    if (isOtherCluster(shardMap)) {
+                        request.setMinPosition(
+                                Positions.chooseRestorePosition(System.currentTimeMillis(), chunk.getPosition()));
+                    }
+                    submitTask(
+                            tasks, chunk, () -> position.set(chunkRestorer.restoreRows(targetGroupId, chunk, request)));
                 }
             });
             tasks.awaitTasks();
@@ -46,13 +56,20 @@ public final class BackupRestorer {
         return position.get();
     }
 
-    /** The cluster that made the backup has kept its own placements, queues and ids, so it receives only user rows. */
-    public ClusterResult restoreCluster(ShardMap shardMap) throws IOException {
-        boolean isOtherCluster =
-                !shardMap.getClusterId().equals(backup.getHeader().getClusterId());
+    /** The cluster that made the backup has kept its own placements and queues, so it receives only user rows and ids. */
+    public ClusterResult restoreCluster(ShardMap shardMap, MembershipAdmin membership)
+            throws IOException, InterruptedException {
+        boolean isOtherCluster = isOtherCluster(shardMap);
         PendingMessages messages = new PendingMessages();
         if (isOtherCluster) {
-            backup.visitChunks("Scanning", messages::collectDeliveries);
+            AtomicLong highestPosition = new AtomicLong();
+            backup.visitChunks("Scanning", chunk -> {
+                messages.collectDeliveries(chunk);
+                highestPosition.accumulateAndGet(chunk.getPosition(), Math::max);
+            });
+            long minPosition = Positions.chooseRestorePosition(System.currentTimeMillis(), highestPosition.get());
+            membership.submitChange(
+                    membership.fetchView(), MembershipChange.newBuilder().setMinPosition(minPosition));
         }
         try (GroupTasks tasks = new GroupTasks()) {
             backup.visitChunks("Restoring", chunk -> {
@@ -61,7 +78,8 @@ public final class BackupRestorer {
                     if (isOtherCluster && chunk.hasPlacement()) {
                         chunkRestorer.restorePlacement(chunk, shardMap);
                     }
-                    chunkRestorer.restoreRows(chunk.getGroupId(), chunk);
+                    chunkRestorer.restoreRows(
+                            chunk.getGroupId(), chunk, RestoreChunk.newBuilder().setIsClusterRestore(true));
                 });
             });
             // A message that arrived before its receiver was restored would lose its effect.
@@ -77,6 +95,10 @@ public final class BackupRestorer {
             }
         }
         return new ClusterResult(backup.getSummary().groupCount(), isOtherCluster, messages.countPendingDeliveries());
+    }
+
+    private boolean isOtherCluster(ShardMap shardMap) {
+        return !shardMap.getClusterId().equals(backup.getHeader().getClusterId());
     }
 
     private static void submitTask(GroupTasks tasks, BackupChunk chunk, Runnable task) {

@@ -11,6 +11,9 @@ import io.kopra.api.proto.Site;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import io.kopra.core.proto.BackupChunk;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.core.transaction.StoredMessages;
 import java.time.Duration;
 import java.util.List;
 
@@ -19,10 +22,16 @@ import java.util.List;
  * of rows depend on the run, and those of messages only on the backup. Thread-safe.
  */
 record ChunkRestorer(KopraClient client, Duration timeout, long backupId, long runId) {
-    /** Returns the position of the commit. */
-    long restoreRows(String targetGroupId, BackupChunk chunk) {
-        RestoreChunk.Builder request = RestoreChunk.newBuilder()
-                .setRestoreId(runId)
+    /** Returns the position of the commit. {@code request} has the fields that do not come from the chunk. */
+    long restoreRows(String targetGroupId, BackupChunk chunk, RestoreChunk.Builder request) {
+        GroupState state = StoredMessages.parseMessage(GroupState.parser(), chunk.getStoredState());
+        if (chunk.hasStoredState()) {
+            request.setStoredState(chunk.getStoredState());
+        }
+        chunk.getInternalRowsList().stream()
+                .filter(row -> RowSpace.isTransactionKey(row.getKey(), state))
+                .forEach(request::addTransactionRows);
+        request.setRestoreId(runId)
                 .setChunkIndex(chunk.getChunkIndex())
                 .addAllRows(chunk.getUserRowsList())
                 .setIsLast(chunk.getIsLast())

@@ -32,10 +32,10 @@ record GroupCopier(KopraClient client, ShardMap shardMap, Duration timeout, Cons
     private static final Query STATE_QUERY =
             Query.newBuilder().setGetStoredState(true).build();
 
-    /** Both user row spaces; then the named transaction ids, which end their space, and the queue's spaces. */
+    /** Both user row spaces; then the others. */
     private static final List<Scan> SCANS = List.of(
-            createScan(RowSpace.USER.encodeKey(ByteString.EMPTY), RowSpace.TRANSACTION_IDS),
-            createScan(RowSpace.TRANSACTION_IDS.encodeKey(ByteString.fromHex("ff")), RowSpace.RESTORE));
+            createScan(RowSpace.USER.encodeKey(ByteString.EMPTY), RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY)),
+            createScan(RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY), ByteString.EMPTY));
 
     /** Returns false if nothing was ever committed to the group, which then has no chunk. */
     boolean copyGroup(String groupId) {
@@ -108,7 +108,8 @@ record GroupCopier(KopraClient client, ShardMap shardMap, Duration timeout, Cons
                 .setGroupId(groupId)
                 .setPosition(position)
                 .setChunkIndex(chunkIndex)
-                .setIsDeleted(state.getIsDeleted());
+                .setIsDeleted(state.getIsDeleted())
+                .setStoredState(state.toByteString());
         if (chunkIndex == 0) {
             SetPlacement.Builder placement = chunk.getPlacementBuilder()
                     .setHomeSite(shardMap.getSites(state.getPlacement().getHomeSite())
@@ -137,9 +138,9 @@ record GroupCopier(KopraClient client, ShardMap shardMap, Duration timeout, Cons
                 GroupState.parser(), response.getResults(0).getValue());
     }
 
-    private static Scan createScan(ByteString startKey, RowSpace endSpace) {
+    private static Scan createScan(ByteString startKey, ByteString endKey) {
         return Scan.newBuilder()
-                .setRange(KeyRanges.createRange(startKey, endSpace.encodeKey(ByteString.EMPTY)))
+                .setRange(KeyRanges.createRange(startKey, endKey))
                 .setLimit(Limits.MAX_MESSAGES)
                 .build();
     }

@@ -51,7 +51,7 @@ final class PendingMessages {
         }
     }
 
-    /** Returns the requests that import the chunk's pending messages, dead letters and named ids, in order. */
+    /** Returns the requests that import the chunk's pending messages and dead letters, in order. */
     List<ImportRows> createImports(BackupChunk chunk) {
         List<ImportRows.Builder> imports = new ArrayList<>();
         int batchWeight = 0;
@@ -61,8 +61,7 @@ final class PendingMessages {
                 OutboxMessage message = retainPendingReceivers(chunk.getGroupId(), row);
                 rowWeight = message.getMessage().getReceiverGroupIdsCount();
                 row = Mutations.createRow(row.getKey(), message.toByteString());
-            } else if (!RowSpace.DEAD_LETTERS.containsKey(row.getKey())
-                    && !RowSpace.TRANSACTION_IDS.containsKey(row.getKey())) {
+            } else if (!RowSpace.DEAD_LETTERS.containsKey(row.getKey())) {
                 rowWeight = 0;
             }
             if (rowWeight == 0) {

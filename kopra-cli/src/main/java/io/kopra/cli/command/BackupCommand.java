@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.cli.backup.BackupCreator;
 import io.kopra.cli.backup.BackupFile;
@@ -124,11 +126,15 @@ public final class BackupCommand {
             long runId = resumedRunId == null
                     ? UUID.randomUUID().getLeastSignificantBits()
                     : HexFormat.fromHexDigitsToLong(resumedRunId);
-            try (KopraClient client = new KopraClient(connection.loadConfig())) {
+            try (KopraClient client = new KopraClient(connection.loadConfig());
+                    AdminClient admin = connection.openAdminClient()) {
                 BackupFile backup = new BackupFile(file, terminal::printProgress);
                 BackupRestorer restorer = new BackupRestorer(backup, client, connection.getTimeout(), runId);
                 terminal.printProgress("If this run stops, continue it with --resume %016x".formatted(runId));
-                return groupId == null ? restoreCluster(restorer) : restoreGroup(restorer, groupId);
+                ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
+                return groupId == null
+                        ? restoreCluster(restorer, shardMap, admin)
+                        : restoreGroup(restorer, shardMap, groupId);
             } catch (KopraException exception) {
                 if (exception.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
                     throw exception;
@@ -138,23 +144,23 @@ public final class BackupCommand {
             }
         }
 
-        private CommandResult restoreGroup(BackupRestorer restorer, String sourceGroupId) throws IOException {
+        private CommandResult restoreGroup(BackupRestorer restorer, ShardMap shardMap, String sourceGroupId)
+                throws IOException {
             String target = Objects.requireNonNullElse(targetGroupId, sourceGroupId);
-            long position = restorer.restoreGroup(sourceGroupId, target);
+            long position = restorer.restoreGroup(sourceGroupId, target, shardMap);
             return CommandResult.createSuccess(
                     Map.of("group_id", target, "position", position),
                     "Restored %s at position %d".formatted(Text.escapeText(target), position));
         }
 
-        private CommandResult restoreCluster(BackupRestorer restorer) throws IOException, InterruptedException {
-            try (AdminClient admin = connection.openAdminClient()) {
-                BackupRestorer.ClusterResult result =
-                        restorer.restoreCluster(ShardMapReader.fetchShardMap(admin, connection.getTimeout()));
-                return CommandResult.createSuccess(
-                        result,
-                        "Restored %,d groups, and queued %,d undelivered messages again"
-                                .formatted(result.groupCount(), result.resentMessageCount()));
-            }
+        private CommandResult restoreCluster(BackupRestorer restorer, ShardMap shardMap, AdminClient admin)
+                throws IOException, InterruptedException {
+            BackupRestorer.ClusterResult result =
+                    restorer.restoreCluster(shardMap, new MembershipAdmin(admin, connection.getTimeout()));
+            return CommandResult.createSuccess(
+                    result,
+                    "Restored %,d groups, and queued %,d undelivered messages again"
+                            .formatted(result.groupCount(), result.resentMessageCount()));
         }
     }
 }

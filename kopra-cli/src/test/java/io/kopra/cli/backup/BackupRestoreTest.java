@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
@@ -31,12 +32,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class BackupRestoreTest {
@@ -94,6 +98,48 @@ class BackupRestoreTest {
         }
         assertThatThrownBy(() -> client.pollChanges("mailbox", position - 1, Duration.ofSeconds(1)))
                 .hasMessageContaining("POSITION_TOO_OLD");
+    }
+
+    @Test
+    void replayAfterRestoreAppliesEachNamedIdOnce() {
+        IntStream.range(0, 5).forEach(this::commitNamedIncrement);
+        cluster.runBackupCommand(0, "create", file, "--group", "mailbox");
+        IntStream.range(5, 10).forEach(this::commitNamedIncrement);
+        TransactionId generatedId = client.runTransaction(
+                        "mailbox", TIMEOUT, transaction -> transaction.putLong(KEY, 1))
+                .transactionId();
+
+        cluster.runBackupCommand(0, "restore", file, "--group", "mailbox");
+        IntStream.range(0, 10).forEach(this::commitNamedIncrement);
+
+        assertThat(readCount(client, "mailbox")).isEqualTo(10);
+        assertThatThrownBy(client.resolveCommit("mailbox", generatedId, TIMEOUT)::requireCommitted)
+                .hasMessageStartingWith("TRANSACTION_UNDONE");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--group=mailbox, mailbox", "--all, mailbox", "--all, created-after-backup"})
+    void newClusterRefusesThePositionsOfTheOldOne(String scope, String groupId) throws IOException {
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "create", file);
+        Writes put = Writes.newBuilder()
+                .addMutations(Mutations.createPut(KEY.bytes(), ByteString.EMPTY))
+                .build();
+        IntStream.range(0, 4).forEach(_ -> client.commitWrites(groupId, put, TIMEOUT));
+        long oldPosition =
+                client.commitWrites(groupId, put, TIMEOUT).requireCommitted().position();
+
+        try (TestCluster newCluster = new TestCluster(directory, "new")) {
+            newCluster.runBackupCommand(0, "restore", file, scope);
+            KopraClient newClient = newCluster.getClient();
+            for (long count = 0; count <= oldPosition; count++) {
+                assertThatThrownBy(newClient.commitWrites(groupId, oldPosition, put, TIMEOUT)::requireCommitted)
+                        .hasMessageContaining("STALE_POSITION");
+                assertThatThrownBy(() -> newClient.pollChanges(groupId, oldPosition, Duration.ofSeconds(1)))
+                        .hasMessageContaining("POSITION_TOO_OLD");
+                newClient.commitWrites(groupId, put, TIMEOUT).requireCommitted();
+            }
+        }
     }
 
     @Test
@@ -185,6 +231,14 @@ class BackupRestoreTest {
         sendIncrement(client, "sender", "fast", "slow");
         waitUntil(() -> readCount(client, "fast") == 1);
         cluster.runBackupCommand(0, "create", file);
+    }
+
+    private void commitNamedIncrement(int index) {
+        CommitRequest commit = CommitRequest.newBuilder()
+                .setTransactionId(TransactionId.fromName("increment-" + index).bytes())
+                .setProcedureCall(ProcedureCall.newBuilder().setName(GatedIncrement.NAME))
+                .build();
+        client.executeCommit("mailbox", commit, TIMEOUT).requireCommitted();
     }
 
     private long commitTransaction(String groupId, Consumer<Transaction> function) {

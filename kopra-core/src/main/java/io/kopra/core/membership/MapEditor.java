@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.api.Positions;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -19,6 +20,7 @@ final class MapEditor {
     private final List<Shard> shards;
     private int lastMemberId;
     private int recoveryMemberId;
+    private long positionOffset;
 
     MapEditor(ShardMap original) {
         this(original, original.getVersion() + 1);
@@ -31,6 +33,7 @@ final class MapEditor {
         shards = new ArrayList<>(original.getShardsList());
         lastMemberId = original.getLastMemberId();
         recoveryMemberId = original.getRecoveryMemberId();
+        positionOffset = original.getPositionOffset();
     }
 
     List<Member> listMembers() {
@@ -103,6 +106,10 @@ final class MapEditor {
         recoveryMemberId = memberId;
     }
 
+    void raisePositionOffset(long minPosition) {
+        positionOffset += Positions.computeJump(positionOffset, minPosition);
+    }
+
     private Join.Builder createJoin(int site, int formerMemberId) {
         return Join.newBuilder().setSite(site).setEpoch(version).setFormerMemberId(formerMemberId);
     }
@@ -132,7 +139,8 @@ final class MapEditor {
                 .clearShards()
                 .addAllShards(shards)
                 .setLastMemberId(lastMemberId)
-                .setRecoveryMemberId(recoveryMemberId);
+                .setRecoveryMemberId(recoveryMemberId)
+                .setPositionOffset(positionOffset);
         return edited.build().equals(original)
                 ? original
                 : edited.setVersion(version).build();

@@ -44,6 +44,7 @@ final class OperatorChanges {
             case REPLACE -> changes.replaceNode(change.getReplace());
             case DECLARE_LOST ->
                 changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId);
+            case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
             case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
         }
         if (isForced) {

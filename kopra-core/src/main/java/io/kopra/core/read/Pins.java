@@ -36,10 +36,10 @@ final class Pins {
         /** The reads in progress, plus one while the pin is in the table. */
         private int referenceCount = 1;
 
-        private Pin(Replica replica, StoreSnapshot snapshot) {
+        private Pin(Replica replica, long position, StoreSnapshot snapshot) {
             this.snapshot = snapshot;
             groupId = replica.getGroupId();
-            position = replica.getCommitPosition();
+            this.position = position;
             state = replica.getState();
             groupKey = replica.createGroupKey();
             unwrittenEffects = replica.copyUnwrittenEffects();
@@ -84,7 +84,10 @@ final class Pins {
     /** Pins the replica's commit position, and returns the pin's id. */
     long createPin(Replica replica) {
         long pinId = context.runtime().environment().random().nextLong(1, 1L << 50) << SITE_BITS | context.getSite();
-        Pin pin = new Pin(replica, context.runtime().environment().storage().acquireSnapshot());
+        Pin pin = new Pin(
+                replica,
+                context.getClientPosition(replica),
+                context.runtime().environment().storage().acquireSnapshot());
         pin.expiryNanos = context.getNowNanos() + IDLE_TIMEOUT_NANOS;
         pins.put(pinId, pin);
         effectsBytes += countBytes(pin.unwrittenEffects);

@@ -58,7 +58,7 @@ public final class ReadService {
         ReadRequest read = call.getRequest().getRead();
         Consistency consistency = read.getConsistency();
         boolean hasPosition = consistency == Consistency.AT_LEAST || consistency == Consistency.EXACT;
-        boolean isReached = hasPosition && Long.compareUnsigned(replica.getCommitPosition(), read.getPosition()) >= 0;
+        boolean isReached = hasPosition && hasReachedPosition(replica, read.getPosition());
         if (consistency == Consistency.PINNED) {
             servePinnedRead(voters, call);
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
@@ -68,6 +68,12 @@ public final class ReadService {
         } else {
             serveCurrentRead(replica, voters, call);
         }
+    }
+
+    /** A position from before a jump does not compare with this replica's log, so only a current read covers it. */
+    private boolean hasReachedPosition(Replica replica, long position) {
+        return position == 0
+                || (position > context.getPositionOffset(replica) && position <= context.getClientPosition(replica));
     }
 
     private void serveCurrentRead(Replica replica, VoterSet voters, PendingCall call) {
@@ -115,7 +121,7 @@ public final class ReadService {
             return null;
         }
         ReadRequest read = call.getRequest().getRead();
-        long position = replica.getCommitPosition();
+        long position = context.getClientPosition(replica);
         Response.Builder response = Response.newBuilder().setPosition(position);
         RequestError error = checkRead(read, replica);
         if (error != null) {
@@ -134,7 +140,7 @@ public final class ReadService {
     }
 
     private @Nullable RequestError checkRead(ReadRequest read, Replica replica) {
-        long position = replica.getCommitPosition();
+        long position = context.getClientPosition(replica);
         if (read.getConsistency() == Consistency.EXACT && position != read.getPosition()) {
             return KopraException.createError(
                     ErrorCode.STALE_POSITION,

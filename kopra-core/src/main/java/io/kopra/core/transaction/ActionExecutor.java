@@ -50,14 +50,14 @@ final class ActionExecutor {
     }
 
     private ByteString callProcedure(ProcedureCall call, String groupId, Authority authority, EntryBuilder entry) {
-        long position = entry.getContext().position();
+        long position = entry.getContext().getClientPosition();
         return applyResult(
                 procedureRunner.runProcedure(call, groupId, position, entry.getUserRows()), authority, entry);
     }
 
     private static ByteString executeConditionalWrite(
             ConditionalWrite write, String groupId, Authority authority, EntryBuilder entry) {
-        long position = entry.getContext().position();
+        long position = entry.getContext().getClientPosition();
         return applyResult(
                 ConditionalWrites.executeWrite(write, groupId, position, entry.getUserRows()), authority, entry);
     }
@@ -66,6 +66,7 @@ final class ActionExecutor {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         Restores.discardStagedRows(entry);
         entry.getState().setIsDeleted(true);
+        ResultEraser.startErasure(entry);
         return ByteString.EMPTY;
     }
 

@@ -27,18 +27,18 @@ final class EntryBuilder {
         return context;
     }
 
-    /** Returns the position of this entry. */
+    /** Returns the client position of this entry. */
     long getPosition() {
-        return context.position() + 1;
+        return ClientPositions.computePosition(context.logPosition() + 1, context.shardOffset(), state);
     }
 
     /**
-     * The recovery of a lost majority reuses positions. Its count keeps the new sequences above the high-water marks that
+     * The recovery of a lost majority reuses log positions. Its count keeps the new sequences above the high-water marks that
      * receivers have from the lost log.
      */
     MessageSequence createSequence(int index) {
         return MessageSequence.newBuilder()
-                .setPosition((long) state.getRecoveryCount() << POSITION_BITS | getPosition())
+                .setPosition((long) state.getRecoveryCount() << POSITION_BITS | (context.logPosition() + 1))
                 .setIndex(index)
                 .build();
     }

@@ -6,7 +6,22 @@ import io.kopra.core.proto.GroupState;
 /**
  * The end of a group's log, against which a write is evaluated.
  *
- * @param position the last position; an appended entry takes the next one
- * @param rows every row space at {@code position}
+ * @param logPosition the last position; an appended entry takes the next one
+ * @param shardOffset see {@link ClientPositions#computeShardOffset}
+ * @param rows every row space at {@code logPosition}
  */
-public record EvaluationContext(long position, GroupState state, RowReader rows, long wallMillis) {}
+public record EvaluationContext(long logPosition, long shardOffset, GroupState state, RowReader rows, long wallMillis) {
+    /** Returns {@code logPosition} as requests, responses and procedures name it. */
+    public long getClientPosition() {
+        return ClientPositions.computePosition(logPosition, shardOffset, state);
+    }
+
+    long computeOffset() {
+        return ClientPositions.computeOffset(shardOffset, state);
+    }
+
+    /** Returns the context after an entry with {@code nextState}, whose effects {@code rows} already has. */
+    public EvaluationContext createSuccessor(GroupState nextState) {
+        return new EvaluationContext(logPosition + 1, shardOffset, nextState, rows, wallMillis);
+    }
+}

@@ -30,6 +30,12 @@ public final class Evaluator {
     private static final RequestError HANDLER_TIMED_OUT =
             KopraException.createError(ErrorCode.PROCEDURE_TIMEOUT, "The message's handler timed out repeatedly");
 
+    private static final Response DELETION_UNFINISHED = Response.newBuilder()
+            .setError(KopraException.createError(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The rows are deleted; resend the commit to erase the remaining transaction results"))
+            .build();
+
     private static final int MAX_SHORT_MUTATIONS = 16;
     private static final int MAX_SHORT_BYTES = 16 << 10;
 
@@ -125,13 +131,18 @@ public final class Evaluator {
         TransactionId id = new TransactionId(commit.getTransactionId());
         Response firstResponse = transactionRecords.findResponse(id, commit.getIsResend(), context);
         if (firstResponse != null) {
-            return new Evaluation.Answer(firstResponse);
+            boolean isDeletion = commit.hasDeleteGroup()
+                    || firstResponse.getPosition()
+                            == context.state().getLastDeletion().getPosition();
+            return isDeletion && !firstResponse.hasError() && ResultEraser.isErasing(context.state())
+                    ? continueDeletion(context, firstResponse)
+                    : new Evaluation.Answer(firstResponse);
         }
-        if (commit.hasBasePosition() && commit.getBasePosition() < context.position()) {
+        if (commit.hasBasePosition() && commit.getBasePosition() < context.getClientPosition()) {
             // No other copy can commit either, so even a resend needs no record.
-            return createAnswer(context, refusal == null ? createStaleError(commit, context) : refusal);
+            return refuseStaleCommit(commit, context, refusal == null ? createStaleError(commit, context) : refusal);
         }
-        if (refusal == null && commit.getBasePosition() > context.position()) {
+        if (refusal == null && commit.getBasePosition() > context.getClientPosition()) {
             refusal = createStaleError(commit, context);
         }
         EntryBuilder entry = new EntryBuilder(context);
@@ -153,12 +164,39 @@ public final class Evaluator {
         // Another copy of a resend may still arrive, and must find this outcome instead of executing.
         if (!changesGroup && !commit.getIsResend()) {
             return new Evaluation.Answer(
-                    response.setPosition(context.position()).build());
+                    response.setPosition(context.getClientPosition()).build());
         }
         Response recordedResponse = response.setPosition(entry.getPosition()).build();
-        transactionRecords.recordResponse(id, recordedResponse, entry);
+        transactionRecords.recordResponse(commit, recordedResponse, entry);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
-        return entry.buildAppend(recordedResponse);
+        return entry.getState().getLastDeletion().getPosition() == recordedResponse.getPosition()
+                ? buildDeletion(entry, recordedResponse)
+                : entry.buildAppend(recordedResponse);
+    }
+
+    private static Evaluation refuseStaleCommit(CommitRequest commit, EvaluationContext context, RequestError error) {
+        if (!commit.getIsResend()
+                || commit.getBasePosition() == 0
+                || commit.getBasePosition() > context.computeOffset()) {
+            return createAnswer(context, error);
+        }
+        // A leader with an older shard map would accept another copy. This entry gives the map to a majority first.
+        EntryBuilder entry = new EntryBuilder(context);
+        return entry.buildAppend(Response.newBuilder()
+                .setPosition(entry.getPosition())
+                .setError(error)
+                .build());
+    }
+
+    private static Evaluation continueDeletion(EvaluationContext context, Response firstResponse) {
+        EntryBuilder entry = new EntryBuilder(context);
+        ResultEraser.continueErasure(entry);
+        return buildDeletion(entry, firstResponse);
+    }
+
+    /** The caller resends an unknown commit through any failure, so an acknowledged deletion has erased every result. */
+    private static Evaluation buildDeletion(EntryBuilder entry, Response finalResponse) {
+        return entry.buildAppend(ResultEraser.isErasing(entry.getState()) ? DELETION_UNFINISHED : finalResponse);
     }
 
     private Evaluation decideDelivery(Call call, EvaluationContext context, @Nullable RequestError refusal) {
@@ -166,7 +204,7 @@ public final class Evaluator {
         EntryBuilder entry = new EntryBuilder(context);
         MessageSequence mark = Inbox.readHighWaterMark(delivery.getSenderGroupId(), entry);
         if (!OutboxKeys.isBefore(mark, delivery.getSequence())) {
-            return new Evaluation.Answer(createResponse(context.position()));
+            return new Evaluation.Answer(createResponse(context.getClientPosition()));
         }
         if (OutboxKeys.isBefore(mark, delivery.getPredecessor())) {
             return createAnswer(
@@ -201,14 +239,14 @@ public final class Evaluator {
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
         return entry.hasMutations()
                 ? entry.buildAppend(createResponse(entry.getPosition()))
-                : new Evaluation.Answer(createResponse(context.position()));
+                : new Evaluation.Answer(createResponse(context.getClientPosition()));
     }
 
     private static RequestError createStaleError(CommitRequest commit, EvaluationContext context) {
         return KopraException.createError(
                 ErrorCode.STALE_POSITION,
                 "base_position is " + commit.getBasePosition() + ", but the group is at position "
-                        + context.position());
+                        + context.getClientPosition());
     }
 
     private static Response createResponse(long position) {
@@ -217,7 +255,7 @@ public final class Evaluator {
 
     private static Evaluation createAnswer(EvaluationContext context, RequestError error) {
         return new Evaluation.Answer(Response.newBuilder()
-                .setPosition(context.position())
+                .setPosition(context.getClientPosition())
                 .setError(error)
                 .build());
     }

@@ -6,11 +6,10 @@ import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
+import io.kopra.api.Positions;
 import io.kopra.api.RequestValidator;
-import io.kopra.api.TransactionId;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ImportRows;
-import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Authority;
@@ -45,23 +44,41 @@ final class Restores {
                         : RowSpace.RESTORE.createPut(PROGRESS_KEY, encodeProgress(chunk, chunk.getChunkIndex() + 1)));
         RowSpace stagingSpace = RowSpace.getStagingSpace(state);
         if (chunk.getChunkIndex() == 0 && progress != null) {
-            entry.addMutation(stagingSpace.createRangeDelete(KeyRanges.ALL_KEYS));
+            clearStagingSpaces(entry);
         }
         for (Row row : chunk.getRowsList()) {
             entry.addMutation(stagingSpace.createPut(row.getKey(), row.getValue()));
         }
+        RestoredTransactions.stageRecords(chunk, entry);
         if (chunk.getIsLast()) {
-            entry.addMutation(RowSpace.getUserSpace(state).createRangeDelete(KeyRanges.ALL_KEYS));
-            entry.getState().setUsesAlternateRows(!state.getUsesAlternateRows()).setIsDeleted(chunk.getIsDeleted());
+            switchSpaces(chunk, entry);
         }
         return ByteString.EMPTY;
+    }
+
+    private static void switchSpaces(RestoreChunk lastChunk, EntryBuilder entry) {
+        entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
+        GroupState.Builder state = entry.getState();
+        state.setUsesAlternateRows(!state.getUsesAlternateRows())
+                .setIsDeleted(lastChunk.getIsDeleted())
+                .setPositionOffset(state.getPositionOffset()
+                        + Positions.computeJump(entry.getPosition(), lastChunk.getMinPosition()));
+        if (lastChunk.getIsDeleted()) {
+            ResultEraser.startErasure(entry);
+        }
+        RestoredTransactions.switchRecords(lastChunk, entry);
+    }
+
+    private static void clearStagingSpaces(EntryBuilder entry) {
+        GroupState state = entry.getContext().state();
+        entry.addMutation(RowSpace.getStagingSpace(state).createRangeDelete(KeyRanges.ALL_KEYS));
+        entry.addMutation(RowSpace.getStagingIdSpace(state).createRangeDelete(KeyRanges.ALL_KEYS));
     }
 
     /** Ends an unfinished restore, if there is one. */
     static void discardStagedRows(EntryBuilder entry) {
         if (entry.readValue(RowSpace.RESTORE, PROGRESS_KEY) != null) {
-            entry.addMutation(
-                    RowSpace.getStagingSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
+            clearStagingSpaces(entry);
             entry.addMutation(RowSpace.RESTORE.createDelete(PROGRESS_KEY));
         }
     }
@@ -95,16 +112,6 @@ final class Restores {
             StoredDeadLetter deadLetter = StoredDeadLetter.parseFrom(row.getValue());
             RequestValidator.validateMessage(deadLetter.getDeadLetter().getMessage());
             Inbox.storeDeadLetter(deadLetter, index, entry);
-        } else if (RowSpace.TRANSACTION_IDS.containsKey(row.getKey())
-                && new TransactionId(RowSpace.decodeKey(row.getKey())).isNamed()) {
-            ByteString id = RowSpace.decodeKey(row.getKey());
-            // The recorded position is one of the other cluster.
-            Response response = Response.parseFrom(row.getValue()).toBuilder()
-                    .setPosition(entry.getPosition())
-                    .build();
-            if (entry.readValue(RowSpace.TRANSACTION_IDS, id) == null) {
-                entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(id, response.toByteString()));
-            }
         } else {
             throw new KopraException(ErrorCode.INVALID_REQUEST, "Imported row " + index + " has an unsupported key");
         }

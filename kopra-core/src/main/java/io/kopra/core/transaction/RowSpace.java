@@ -7,6 +7,7 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Row;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.GroupStateOrBuilder;
 
 /**
  * A part of a group's rows, named by the first byte of their stored keys. That byte is never 0xFF, so the range from
@@ -17,7 +18,7 @@ public enum RowSpace {
     USER(1),
     /** The space that a restore exchanges with {@link #USER}. */
     USER_ALTERNATE(2),
-    /** From a transaction id to the {@code Response} of its first execution. */
+    /** From a transaction id to the {@code TransactionRecord} of its first execution. */
     TRANSACTION_IDS(3),
     /** From a message sequence to an {@code OutboxMessage}. */
     OUTBOX_MESSAGES(4),
@@ -30,7 +31,11 @@ public enum RowSpace {
     /** From the position and index that stored a refused message to a {@code StoredDeadLetter}. */
     DEAD_LETTERS(8),
     /** One row that describes the restore in progress. */
-    RESTORE(9);
+    RESTORE(9),
+    /** The transaction records of the backup that {@link #USER} was restored from, or is being staged from. */
+    RESTORED_IDS(10),
+    /** The same for {@link #USER_ALTERNATE}. */
+    RESTORED_IDS_ALTERNATE(11);
 
     private final byte prefixByte;
 
@@ -46,6 +51,22 @@ public enum RowSpace {
     /** Returns the space in which a restore stages its rows. */
     public static RowSpace getStagingSpace(GroupState state) {
         return state.getUsesAlternateRows() ? USER : USER_ALTERNATE;
+    }
+
+    /** Returns the space that holds the transaction records of the group's last restore. */
+    static RowSpace getRestoredIdSpace(GroupStateOrBuilder state) {
+        return state.getUsesAlternateRows() ? RESTORED_IDS_ALTERNATE : RESTORED_IDS;
+    }
+
+    /** Returns the space in which a restore stages its transaction records. */
+    static RowSpace getStagingIdSpace(GroupStateOrBuilder state) {
+        return state.getUsesAlternateRows() ? RESTORED_IDS : RESTORED_IDS_ALTERNATE;
+    }
+
+    /** Returns whether {@code storedKey} is that of a transaction record, and not of a staged one. */
+    public static boolean isTransactionKey(ByteString storedKey, GroupState state) {
+        return TRANSACTION_IDS.containsKey(storedKey)
+                || getRestoredIdSpace(state).containsKey(storedKey);
     }
 
     /** Returns {@code storedKey} without the byte that names its space. */

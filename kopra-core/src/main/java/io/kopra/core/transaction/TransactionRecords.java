@@ -4,10 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.TransactionRecord;
+import io.kopra.core.proto.UndoPolicy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -56,15 +60,52 @@ final class TransactionRecords {
                 : firstResponse;
     }
 
-    /** Adds the row of {@code id} to {@code entry}, and occasionally a delete of expired rows. */
-    void recordResponse(TransactionId id, Response response, EntryBuilder entry) {
+    /** Adds the row of {@code commit} to {@code entry}, which has its effects, and occasionally a delete of expired rows. */
+    void recordResponse(CommitRequest commit, Response response, EntryBuilder entry) {
+        TransactionId id = new TransactionId(commit.getTransactionId());
+        TransactionRecord.Builder record = TransactionRecord.newBuilder()
+                .setPosition(response.getPosition())
+                .setResult(response.getResult());
+        if (response.hasError()) {
+            record.setError(response.getError());
+        } else {
+            record.setUndoPolicy(chooseUndoPolicy(id, commit, entry));
+        }
         if (!id.isNamed()) {
             GroupState.Builder state = entry.getState();
             long creationMillis = id.getCreationTimeMillis();
             state.setHighestTransactionMillis(Math.max(state.getHighestTransactionMillis(), creationMillis));
             raiseFloor(creationMillis, entry);
         }
-        entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(id.bytes(), response.toByteString()));
+        entry.addMutation(
+                RowSpace.TRANSACTION_IDS.createPut(id.bytes(), record.build().toByteString()));
+    }
+
+    private static UndoPolicy chooseUndoPolicy(TransactionId id, CommitRequest commit, EntryBuilder entry) {
+        if (commit.hasRestoreChunk()) {
+            return commit.getRestoreChunk().getIsLast() ? UndoPolicy.UNDO_POLICY_REFUSE : UndoPolicy.UNDO_POLICY_KEEP;
+        }
+        if (commit.hasSetPlacement() || commit.hasImportRows()) {
+            return UndoPolicy.UNDO_POLICY_KEEP;
+        }
+        boolean hasMessages = entry.getState().getOutboxMessageCount()
+                > entry.getContext().state().getOutboxMessageCount();
+        return id.isNamed() && !hasMessages ? UndoPolicy.UNDO_POLICY_EXECUTE : UndoPolicy.UNDO_POLICY_REFUSE;
+    }
+
+    /** Raises the floor to {@code floorMillis}, unless it is there already. */
+    static void deleteRecordsBefore(long floorMillis, EntryBuilder entry) {
+        GroupState.Builder state = entry.getState();
+        if (floorMillis > state.getTransactionFloorMillis()) {
+            KeyRange range =
+                    KeyRanges.createRange(encodeTime(state.getTransactionFloorMillis()), encodeTime(floorMillis));
+            entry.addMutation(RowSpace.TRANSACTION_IDS.createRangeDelete(range));
+            if (state.hasLastRestore()) {
+                entry.addMutation(RowSpace.getRestoredIdSpace(state)
+                        .createRangeDelete(range.toBuilder().clearStart().build()));
+            }
+            state.setTransactionFloorMillis(floorMillis);
+        }
     }
 
     private void raiseFloor(long creationMillis, EntryBuilder entry) {
@@ -80,18 +121,46 @@ final class TransactionRecords {
             // The clock that computed the next floor was ahead of this one.
             state.setNextTransactionFloorMillis(expiryMillis);
         } else if (expiryMillis - nextFloorMillis >= windowMillis / FLOOR_RISES_PER_WINDOW) {
-            if (nextFloorMillis > state.getTransactionFloorMillis()) {
-                entry.addMutation(RowSpace.TRANSACTION_IDS.createRangeDelete(KeyRanges.createRange(
-                        encodeTime(state.getTransactionFloorMillis()), encodeTime(nextFloorMillis))));
-                state.setTransactionFloorMillis(nextFloorMillis);
-            }
+            deleteRecordsBefore(nextFloorMillis, entry);
             state.setNextTransactionFloorMillis(expiryMillis).setRecentTransactionCount(0);
         }
     }
 
     private static @Nullable Response readResponse(TransactionId id, EvaluationContext context) {
-        ByteString value = context.rows().getValue(RowSpace.TRANSACTION_IDS.encodeKey(id.bytes()));
-        return value == null ? null : StoredMessages.parseMessage(Response.parser(), value);
+        TransactionRecord record = findRecord(id, context);
+        if (record == null) {
+            return null;
+        }
+        Response.Builder response =
+                Response.newBuilder().setPosition(record.getPosition()).setResult(record.getResult());
+        return (record.hasError() ? response.setError(record.getError()) : response).build();
+    }
+
+    /** Returns the outcome of {@code id} after the group's restores and deletions, or null if it has none. */
+    static @Nullable TransactionRecord findRecord(TransactionId id, EvaluationContext context) {
+        GroupState state = context.state();
+        long restorePosition = state.getLastRestore().getPosition();
+        long deletionPosition = state.getLastDeletion().getPosition();
+        TransactionRecord record = readRecord(RowSpace.TRANSACTION_IDS, id, context);
+        if (restorePosition > (record == null ? 0 : record.getPosition())) {
+            TransactionRecord restored = readRecord(RowSpace.getRestoredIdSpace(state), id, context);
+            if (restored != null) {
+                // The backup of another group can have positions that this one has not reached.
+                return (restorePosition < deletionPosition ? ResultEraser.eraseRecord(restored) : restored)
+                        .toBuilder()
+                                .setPosition(Math.clamp(restored.getPosition(), 1, restorePosition))
+                                .build();
+            }
+        }
+        return record == null
+                ? null
+                : RestoredTransactions.applyUndoPolicy(
+                        id, record.getPosition() < deletionPosition ? ResultEraser.eraseRecord(record) : record, state);
+    }
+
+    private static @Nullable TransactionRecord readRecord(RowSpace space, TransactionId id, EvaluationContext context) {
+        ByteString value = context.rows().getValue(space.encodeKey(id.bytes()));
+        return value == null ? null : StoredMessages.parseMessage(TransactionRecord.parser(), value);
     }
 
     /** The suggested time is recent, because an id at the floor itself would expire at the next rise. */
@@ -100,7 +169,7 @@ final class TransactionRecords {
         long suggestedMillis = Math.max(
                 state.getTransactionFloorMillis(), Math.min(context.wallMillis(), state.getHighestTransactionMillis()));
         return Response.newBuilder()
-                .setPosition(context.position())
+                .setPosition(context.getClientPosition())
                 .setError(RequestError.newBuilder()
                         .setCode(ErrorCode.TRANSACTION_ID_TOO_OLD)
                         .setMessage("The transaction id's creation time, %d ms, is before the deduplication window"

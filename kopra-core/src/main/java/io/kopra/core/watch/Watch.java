@@ -24,6 +24,9 @@ final class Watch {
     /** The caller has, or the response holds, every change through this position. */
     private long position;
 
+    /** One above {@link #position}, unless that is 0. */
+    private long nextPosition;
+
     private Response.@Nullable Builder response;
     private int responseBytes;
 
@@ -34,10 +37,17 @@ final class Watch {
     @Nullable
     Watch next;
 
-    Watch(long id, String groupId, long afterPosition, long deadlineNanos, Consumer<Response> onResponse) {
+    Watch(
+            long id,
+            String groupId,
+            long afterPosition,
+            long firstPosition,
+            long deadlineNanos,
+            Consumer<Response> onResponse) {
         this.id = id;
         this.groupId = groupId;
         this.position = afterPosition;
+        this.nextPosition = afterPosition == 0 ? firstPosition : afterPosition + 1;
         this.deadlineNanos = deadlineNanos;
         this.onResponse = onResponse;
     }
@@ -50,6 +60,10 @@ final class Watch {
         return position;
     }
 
+    long getNextPosition() {
+        return nextPosition;
+    }
+
     long getDeadlineNanos() {
         return deadlineNanos;
     }
@@ -60,13 +74,13 @@ final class Watch {
 
     /** Adds {@code entry}, which is above the watch's position, if it is the next one and the response has capacity. */
     void addEntry(CommittedEntry entry) {
-        if (entry.change().getPosition() != position + 1) {
+        if (entry.change().getPosition() != nextPosition) {
             reportGap();
         } else if (entry.isRestore()) {
-            reportError(ErrorCode.POSITION_TOO_OLD, "The group was restored at position " + (position + 1));
+            reportError(ErrorCode.POSITION_TOO_OLD, "The group was restored at position " + nextPosition);
         } else if (response == null || (!response.hasError() && responseBytes < MAX_RESPONSE_BYTES)) {
             response = response == null ? Response.newBuilder() : response;
-            position++;
+            position = nextPosition++;
             if (entry.change().getMutationsCount() > 0) {
                 response.addChanges(entry.change());
                 responseBytes += entry.change().getSerializedSize();

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * cache. Responses are collected as entries commit, and sent by {@link #sendResponses}. It runs on the event loop.
  */
 public final class WatchRegistry {
-    /** Where a replica's committed log ends: its commit position, and that entry's offset in the history. */
-    public record LogEnd(long position, long historyOffset) {}
+    /** A replica's committed log: its first and last client position, and the last entry's offset in the history. */
+    public record LogEnd(long firstPosition, long position, long historyOffset) {}
 
     private record HistoryRange(String groupId, long afterPosition, LogEnd logEnd) {}
 
@@ -53,7 +53,8 @@ public final class WatchRegistry {
     /** Responds now from the history if the replica is past {@code afterPosition}; otherwise waits. */
     public void addWatch(
             String groupId, long afterPosition, LogEnd logEnd, long deadlineNanos, Consumer<Response> onResponse) {
-        Watch watch = new Watch(nextWatchId++, groupId, afterPosition, deadlineNanos, onResponse);
+        Watch watch =
+                new Watch(nextWatchId++, groupId, afterPosition, logEnd.firstPosition(), deadlineNanos, onResponse);
         if (logEnd.position() > afterPosition) {
             readHistory(watch, logEnd);
         } else if (getWatchCount() >= maxWatchCount) {
@@ -117,7 +118,7 @@ public final class WatchRegistry {
     }
 
     private void readHistory(Watch watch, LogEnd logEnd) {
-        long position = watch.getPosition();
+        long position = watch.getNextPosition() - 1;
         HistoryRange range = new HistoryRange(watch.getGroupId(), position, logEnd);
         if (!range.equals(lastReadRange)) {
             lastReadRange = range;

@@ -9,6 +9,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.proto.Mark;
+import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.PendingCall;
@@ -23,12 +24,14 @@ public final class WatchService {
 
     private final NodeContext context;
     private final LeaseHolder leases;
+    private final CurrentReads currentReads;
     private final Repairer repairer;
     private final WatchRegistry registry;
 
-    public WatchService(NodeContext context, LeaseHolder leases, Repairer repairer) {
+    public WatchService(NodeContext context, LeaseHolder leases, CurrentReads currentReads, Repairer repairer) {
         this.context = context;
         this.leases = leases;
+        this.currentReads = currentReads;
         this.repairer = repairer;
         NodeSettings.Capacity capacity = context.runtime().settings().capacity();
         ChangeHistory history = new ChangeHistory(
@@ -37,7 +40,7 @@ public final class WatchService {
         context.replicas()
                 .addCommitListener((replica, entry) -> replica.setHistoryOffset(registry.handleCommit(
                         replica.getGroupId(),
-                        replica.getCommitPosition(),
+                        context.getClientPosition(replica),
                         replica.getHistoryOffset(),
                         entry.getEffects())));
     }
@@ -47,17 +50,39 @@ public final class WatchService {
             CallTable.failWithoutMajority(call, voters);
             return;
         }
+        if (call.getRequest().getWatch().getAfterPosition() > context.getClientPosition(replica)) {
+            // Either this replica lags, or the position is not one of this log.
+            currentReads.awaitCurrent(replica, voters, call, () -> startWatch(replica, voters, call));
+        } else {
+            startWatch(replica, voters, call);
+        }
+    }
+
+    private void startWatch(Replica replica, VoterSet voters, PendingCall call) {
         long afterPosition = call.getRequest().getWatch().getAfterPosition();
+        long position = context.getClientPosition(replica);
+        long deletionPosition = replica.getState().getLastDeletion().getPosition();
+        if (afterPosition > position) {
+            call.sendError(
+                    ErrorCode.POSITION_TOO_OLD,
+                    "after_position is %d, but the group is at position %d".formatted(afterPosition, position));
+            return;
+        }
+        long offset = context.getPositionOffset(replica);
+        if (Math.max(afterPosition, offset) + 1 < deletionPosition) {
+            call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
+            return;
+        }
         long deadlineNanos = call.getOrigin().deadlineNanos();
         Consumer<Response> onResponse = call.detachCall();
-        if (isBehind(replica, afterPosition) || !leases.hasProcessedLists(voters)) {
+        if (isBehind(replica, afterPosition - offset) || !leases.hasProcessedLists(voters)) {
             // Here, "no change" would hide commits for as long as the replica stays behind.
             deadlineNanos = Math.min(
                     deadlineNanos,
                     context.getNowNanos() + context.getIntervals().leaseNanos());
             onResponse = requireProgress(afterPosition, onResponse);
         }
-        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(replica.getCommitPosition(), replica.getHistoryOffset());
+        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(offset + 1, position, replica.getHistoryOffset());
         registry.addWatch(replica.getGroupId(), afterPosition, logEnd, deadlineNanos, onResponse);
         repairIfBehind(replica);
     }
@@ -65,7 +90,7 @@ public final class WatchService {
     /** Sends what the replica's watches have collected, and repairs it ahead of unwatched groups. */
     public void advanceWatches(Replica replica) {
         if (registry.isWatched(replica.getGroupId())) {
-            registry.handleCommitPosition(replica.getGroupId(), replica.getCommitPosition());
+            registry.handleCommitPosition(replica.getGroupId(), context.getClientPosition(replica));
             repairIfBehind(replica);
             registry.sendResponses(context.getNowNanos());
         }
@@ -96,9 +121,9 @@ public final class WatchService {
         }
     }
 
-    private static boolean isBehind(Replica replica, long position) {
+    private static boolean isBehind(Replica replica, long logPosition) {
         Mark mark = replica.getMark();
-        return mark != null && mark.getPosition() > position;
+        return mark != null && mark.getPosition() > logPosition;
     }
 
     private static Consumer<Response> requireProgress(long afterPosition, Consumer<Response> onResponse) {

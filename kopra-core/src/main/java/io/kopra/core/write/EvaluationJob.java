@@ -88,7 +88,7 @@ final class EvaluationJob {
                 if (entry != null) {
                     overlay.addEffects(entry.getEffects());
                     byteCount += entry.getSerializedSize();
-                    context = new EvaluationContext(context.position() + 1, entry.getState(), rows, start.wallMillis());
+                    context = context.createSuccessor(entry.getState());
                 } else {
                     // A small resend can have a recorded result of 1 MiB.
                     byteCount += result.response().getResult().size();

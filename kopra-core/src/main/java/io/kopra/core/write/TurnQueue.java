@@ -119,7 +119,7 @@ final class TurnQueue {
             PendingCall.Origin origin = waiter.call().getOrigin();
             long neededNanos = computeTurnNanos(voters, origin.site()) / 2;
             if (origin.deadlineNanos() - context.getNowNanos() < neededNanos
-                    && waiter.refusal().getPosition() <= replica.getCommitPosition()) {
+                    && waiter.refusal().getPosition() <= context.getClientPosition(replica)) {
                 waiter.call().sendResponse(waiter.refusal());
             }
         }
@@ -143,7 +143,7 @@ final class TurnQueue {
         turnId = context.runtime().environment().random().nextLong(1, Long.MAX_VALUE);
         turnEndNanos = context.getNowNanos() + computeTurnNanos(voters, lastSite);
         context.countEvent(EventCounts.Event.TURNS);
-        Response.Builder refusal = next.refusal().toBuilder().setPosition(replica.getCommitPosition());
+        Response.Builder refusal = next.refusal().toBuilder().setPosition(context.getClientPosition(replica));
         refusal.getErrorBuilder().setTurnId(turnId);
         next.call().sendResponse(refusal.build());
     }

@@ -155,8 +155,12 @@ public final class WritePipeline {
         RowView rows = new RowView(
                 context.runtime().environment().storage().acquireSnapshot(), replica.createGroupKey(), overlay);
         long wallMillis = context.runtime().environment().clock().getWallMillis();
-        EvaluationContext start =
-                new EvaluationContext(replica.getLastPosition(), createState(replica, placement), rows, wallMillis);
+        EvaluationContext start = new EvaluationContext(
+                replica.getLastPosition(),
+                context.getShardOffset(replica),
+                createState(replica, placement),
+                rows,
+                wallMillis);
         EvaluationJob job = new EvaluationJob(evaluator, inputs, rows, overlay, start, maxBytes);
         queue.job = job;
         submitJob(replica, job);
@@ -281,7 +285,7 @@ public final class WritePipeline {
             }
             long position = replica.getLastPosition() + entries.size();
             call.setMayTakeEffect(entry != null);
-            if (entry != null || !tryAwaitTurn(queue, call, response, position)) {
+            if (entry != null || !tryAwaitTurn(queue, call, response)) {
                 queue.replies.add(new WriteQueue.Reply(call, response, position, entry != null));
             }
         }
@@ -292,11 +296,11 @@ public final class WritePipeline {
         }
     }
 
-    private boolean tryAwaitTurn(WriteQueue queue, PendingCall call, Response response, long position) {
+    private boolean tryAwaitTurn(WriteQueue queue, PendingCall call, Response response) {
         CommitRequest commit = call.getRequest().getCommit();
         if (!commit.getRequestsTurn()
                 || response.getError().getCode() != ErrorCode.STALE_POSITION
-                || Long.compareUnsigned(commit.getBasePosition(), position) >= 0) {
+                || Long.compareUnsigned(commit.getBasePosition(), response.getPosition()) >= 0) {
             return false;
         }
         if (queue.turns == null) {

@@ -78,6 +78,12 @@ public final class TestCalls {
                 .build();
     }
 
+    /** Like the client, it flags a commit whose id the caller chose as a resend. */
+    public static Call createNamedCall(String name, CommitRequest.Builder commit) {
+        return createCall(
+                commit.setTransactionId(TransactionId.fromName(name).bytes()).setIsResend(true));
+    }
+
     private static ProcedureCall createProcedureCall(String argument) {
         return ProcedureCall.newBuilder()
                 .setName(PROCEDURE_NAME)

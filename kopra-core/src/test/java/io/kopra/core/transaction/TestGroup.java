@@ -9,6 +9,7 @@ import io.kopra.api.WriteBuffer;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.NodeSettings;
@@ -74,7 +75,7 @@ public final class TestGroup implements RowReader {
     }
 
     public EvaluationContext createContext() {
-        return new EvaluationContext(getPosition(), state, this, wallMillis);
+        return new EvaluationContext(getPosition(), 0, state, this, wallMillis);
     }
 
     public Response submitCall(Call call) {
@@ -100,6 +101,21 @@ public final class TestGroup implements RowReader {
         return executeQuery(Query.newBuilder().setScan(Scan.getDefaultInstance())).getRowsList().stream()
                 .map(row -> row.getKey().toStringUtf8() + "=" + row.getValue().toStringUtf8())
                 .toList();
+    }
+
+    /** Returns the group as the only chunk of a restore. */
+    public RestoreChunk.Builder createBackup() {
+        return RestoreChunk.newBuilder()
+                .addAllRows(executeQuery(Query.newBuilder().setScan(Scan.getDefaultInstance()))
+                        .getRowsList())
+                .addAllTransactionRows(listStoredRows(RowSpace.TRANSACTION_IDS))
+                .addAllTransactionRows(listStoredRows(RowSpace.getRestoredIdSpace(state)))
+                .setStoredState(state.toByteString())
+                .setIsLast(true);
+    }
+
+    public Response restoreBackup(RestoreChunk.Builder chunk) {
+        return submitCall(TestCalls.createCall(TestCalls.createCommit().setRestoreChunk(chunk)));
     }
 
     public List<Row> listStoredRows(RowSpace space) {

@@ -110,7 +110,7 @@ class WatchRegistryTest {
     void endsEachWatchOnceByLimitFailureOrTimeout() {
         addWatch(0);
         addWatch(0);
-        registry.addWatch("other", 0, new WatchRegistry.LogEnd(0, 0), DEADLINE_NANOS, responses::add);
+        registry.addWatch("other", 0, new WatchRegistry.LogEnd(1, 0, 0), DEADLINE_NANOS, responses::add);
         addWatch(0);
         registry.failWatches("other"::equals, ErrorCode.NO_MAJORITY, "test");
         registry.sendResponses(DEADLINE_NANOS);
@@ -131,7 +131,7 @@ class WatchRegistryTest {
     }
 
     private void addWatch(long afterPosition) {
-        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(group.getPosition(), historyOffset);
+        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(1, group.getPosition(), historyOffset);
         registry.addWatch(GROUP_ID, afterPosition, logEnd, DEADLINE_NANOS, responses::add);
     }
 

@@ -16,6 +16,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.verify.simulation.check.OffsetChecker;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -209,8 +210,9 @@ final class LivenessChecker {
             boolean isFull = ((placement.getFullSites() | placement.getPromotedSites()) >> site & 1) != 0;
             // A witness is left out of entries that keep the placement. It must have every other one, and retain none.
             long lowestPosition = isFull ? position : testbed.checker().getLastPlacementChangePosition(groupId);
-            if (replica.getLastPosition() < lowestPosition
-                    || replica.getLastPosition() > position
+            long lastPosition = OffsetChecker.removeOffset(replica.getLastPosition());
+            if (lastPosition < lowestPosition
+                    || lastPosition > position
                     || replica.getCommitPosition() != replica.getLastPosition()
                     || replica.getStablePosition() != replica.getLastPosition()
                     || replica.getMarkedPosition() != 0

@@ -11,6 +11,7 @@ import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Positions;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
@@ -209,7 +210,7 @@ class DiskLossScenarioTest {
         assertThat(script.readCount(survivingGroupId, A)).isEqualTo(3);
         // Only witnesses of this group survived, so it has its position and no rows.
         assertThat(script.getCounter(A, "emptied_groups")).isEqualTo(1);
-        assertThat(script.commitWrite(A)).isEqualTo(2);
+        assertThat(script.commitWrite(A)).isEqualTo(Positions.MIN_JUMP + 2);
         assertThat(script.cluster.getMembership().getLatestMap().getRecoveryMemberId())
                 .isZero();
 
@@ -268,11 +269,11 @@ class DiskLossScenarioTest {
                 .isNull();
 
         assertThat(script.readCount("led-by-d", B)).isEqualTo(3);
-        assertThat(script.commitWrite(B)).isEqualTo(2);
+        assertThat(script.commitWrite(B)).isEqualTo(Positions.MIN_JUMP + 2);
     }
 
     @Test
-    void receiverAppliesNewMessagesOfASenderWhosePositionsAreReused() {
+    void receiverAppliesNewMessagesOfASenderWhoseLogPositionsAreReused() {
         String receiverId = "led-by-d";
         script.commitWrites(D, List.of(receiverId), 1);
         Runnable heal = script.dropMessages(
@@ -294,7 +295,7 @@ class DiskLossScenarioTest {
                 .isNull();
         script.awaitSettledMembers();
 
-        assertThat(sendMessage(receiverId)).isEqualTo(2);
+        assertThat(sendMessage(receiverId)).isEqualTo(Positions.MIN_JUMP + 2);
         assertThat(script.readCount(receiverId, D)).isEqualTo(5);
         assertThat(script.describeReplica(GROUP_ID, A).getOutboxMessageCount()).isZero();
     }

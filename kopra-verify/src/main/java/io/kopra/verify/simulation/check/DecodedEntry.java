@@ -5,12 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.Mutation;
-import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredDeadLetter;
+import io.kopra.core.proto.TransactionRecord;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.verify.simulation.workload.ActionRegistry;
 import io.kopra.verify.simulation.workload.Ledger;
@@ -33,7 +33,8 @@ record DecodedEntry(
         long ledgerActionId,
         long commitId,
         @Nullable Row addedDeadLetter,
-        @Nullable ByteString removedDeadLetterId) {
+        @Nullable ByteString removedDeadLetterId,
+        boolean removesAllDeadLetters) {
     static DecodedEntry decodeEntry(Entry entry) {
         RowSpace userSpace = RowSpace.getUserSpace(entry.getState());
         List<Mutation> userMutations = new ArrayList<>();
@@ -41,6 +42,7 @@ record DecodedEntry(
         long commitId = 0;
         Row addedDeadLetter = null;
         ByteString removedDeadLetterId = null;
+        boolean removesAllDeadLetters = false;
         try {
             for (Mutation stored : Effects.parseFrom(entry.getEffects()).getMutationsList()) {
                 if (userSpace.containsMutation(stored)) {
@@ -50,7 +52,8 @@ record DecodedEntry(
                         ledgerActionId = Ledger.decodeActionId(mutation.getPut().getValue());
                     }
                 } else if (RowSpace.TRANSACTION_IDS.containsMutation(stored) && stored.hasPut()) {
-                    commitId = Response.parseFrom(stored.getPut().getValue()).hasError()
+                    commitId = TransactionRecord.parseFrom(stored.getPut().getValue())
+                                    .hasError()
                             ? 0
                             : ActionRegistry.decodeId(stored.getPut().getKey());
                 } else if (RowSpace.DEAD_LETTERS.containsMutation(stored) && stored.hasPut()) {
@@ -59,6 +62,8 @@ record DecodedEntry(
                             StoredDeadLetter.parseFrom(stored.getPut().getValue())
                                     .getDeadLetter()
                                     .toByteString());
+                } else if (RowSpace.DEAD_LETTERS.containsMutation(stored) && stored.hasDeleteRange()) {
+                    removesAllDeadLetters = true;
                 } else if (RowSpace.DEAD_LETTERS.containsMutation(stored)) {
                     removedDeadLetterId = RowSpace.decodeKey(stored.getDelete());
                 }
@@ -67,7 +72,13 @@ record DecodedEntry(
             throw new UncheckedIOException(exception);
         }
         return new DecodedEntry(
-                entry.getState(), userMutations, ledgerActionId, commitId, addedDeadLetter, removedDeadLetterId);
+                entry.getState(),
+                userMutations,
+                ledgerActionId,
+                commitId,
+                addedDeadLetter,
+                removedDeadLetterId,
+                removesAllDeadLetters);
     }
 
     static DeadLetter decodeDeadLetter(ByteString value) {

@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class GroupHistory {
     private final Map<Long, CommitRequest> requestedCommits = new HashMap<>();
     private final Map<Long, Long> positionsById = new HashMap<>();
     private final Map<Long, ErrorCode> refusalsById = new HashMap<>();
+    private final NavigableSet<Long> deletionPositions = new TreeSet<>();
 
     GroupHistory(String groupId, ActionRegistry registry, QueueChecker queueChecker) {
         this.groupId = groupId;
@@ -50,6 +53,12 @@ final class GroupHistory {
         return positionsById.getOrDefault(id, 0L);
     }
 
+    /** Returns whether the group was deleted after {@code position}, at or before {@code lastPosition}. */
+    boolean hasDeletionBetween(long position, long lastPosition) {
+        Long deletionPosition = deletionPositions.higher(position);
+        return deletionPosition != null && deletionPosition <= lastPosition;
+    }
+
     void recordRequest(CommitRequest commit) {
         requestedCommits.put(ActionRegistry.decodeId(commit.getTransactionId()), commit);
     }
@@ -67,8 +76,17 @@ final class GroupHistory {
         if (commit != null) {
             checkCommit(commit, version);
         }
-        Map<ByteString, ByteString> expectedRows =
-                commit != null && commit.hasDeleteGroup() ? Map.of() : previous.rows();
+        boolean isDeletion = commit != null && commit.hasDeleteGroup();
+        if (isDeletion) {
+            deletionPositions.add(getLastPosition());
+        }
+        requireTrue(
+                isDeletion ? version.deadLetters().isEmpty() : !entry.removesAllDeadLetters(),
+                "dead letter",
+                "Position %d of %s must remove all dead letters if and only if it deletes the group",
+                getLastPosition(),
+                groupId);
+        Map<ByteString, ByteString> expectedRows = isDeletion ? Map.of() : previous.rows();
         if (entry.ledgerActionId() != 0) {
             Action action = getAction(entry.ledgerActionId());
             if (commit == null) {

@@ -40,6 +40,9 @@ record GroupVersion(
 
     GroupVersion applyEntry(DecodedEntry entry) {
         List<Mutation> deadLetterMutations = new ArrayList<>();
+        if (entry.removesAllDeadLetters()) {
+            deadLetterMutations.add(Mutations.createDeleteRange(KeyRanges.ALL_KEYS));
+        }
         if (entry.removedDeadLetterId() != null) {
             deadLetterMutations.add(Mutations.createDelete(entry.removedDeadLetterId()));
         }

@@ -37,14 +37,14 @@ final class ResponseChecker {
         this.registry = registry;
     }
 
-    /** Returns the lowest position that a current answer to {@code request}, which has just arrived, may have. */
+    /** Returns the position that is committed when {@code request} arrives. */
     long recordRequest(Request request) {
-        if (!request.hasCommit()) {
-            return consensus.getAnnouncedPosition();
+        if (request.hasCommit()) {
+            history.recordRequest(request.getCommit());
+            commitFloors.putIfAbsent(
+                    ActionRegistry.decodeId(request.getCommit().getTransactionId()), consensus.getAnnouncedPosition());
         }
-        history.recordRequest(request.getCommit());
-        return commitFloors.computeIfAbsent(
-                ActionRegistry.decodeId(request.getCommit().getTransactionId()), _ -> consensus.getAnnouncedPosition());
+        return consensus.getAnnouncedPosition();
     }
 
     void checkResponse(Request request, long floorPosition, Response response) {
@@ -57,7 +57,7 @@ final class ResponseChecker {
         switch (request.getOperationCase()) {
             case READ -> checkRead(request.getRead(), floorPosition, response, source);
             case WATCH -> checkWatch(request.getWatch().getAfterPosition(), response, source);
-            default -> checkAcknowledgement(request.getCommit(), response);
+            default -> checkAcknowledgement(request.getCommit(), floorPosition, response);
         }
     }
 
@@ -121,7 +121,7 @@ final class ResponseChecker {
                 expectedChanges.size());
     }
 
-    private void checkAcknowledgement(CommitRequest commit, Response response) {
+    private void checkAcknowledgement(CommitRequest commit, long floorPosition, Response response) {
         long id = ActionRegistry.decodeId(commit.getTransactionId());
         long position = response.getPosition();
         requireTrue(
@@ -132,6 +132,21 @@ final class ResponseChecker {
                 position,
                 groupId,
                 history.findPosition(id));
+        if (response.getResult().isEmpty() && history.hasDeletionBetween(position, history.getLastPosition())) {
+            return;
+        }
+        requireTrue(
+                !history.hasDeletionBetween(position, floorPosition),
+                "deleted data",
+                "Commit %d on %s returned its result after the group was deleted",
+                id,
+                groupId);
+        requireTrue(
+                !response.getResult().isEmpty() || !(commit.hasProcedureCall() || commit.hasConditionalWrite()),
+                "acknowledged commit",
+                "Commit %d on %s returned no result",
+                id,
+                groupId);
         long number = Ledger.decodeCommittedNumber(commit, response);
         requireTrue(
                 registry.findAction(id) == null
@@ -154,9 +169,9 @@ final class ResponseChecker {
         boolean isTrue = switch (code) {
             case CONDITION_FAILED, PROCEDURE_FAILED -> {
                 consensus.announcePosition(position, source);
-                checkCurrent(position, floorPosition, source);
-                Action action = registry.findAction(
-                        ActionRegistry.decodeId(request.getCommit().getTransactionId()));
+                long id = ActionRegistry.decodeId(request.getCommit().getTransactionId());
+                checkCurrent(position, commitFloors.getOrDefault(id, floorPosition), source);
+                Action action = registry.findAction(id);
                 yield action != null && history.getVersion(position).isBlocked(action);
             }
             case STALE_POSITION -> {

@@ -90,7 +90,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     @Override
     public void onCallSubmitted(Machine machine, Call call) {
-        Request request = call.getRequest();
+        Request request = OffsetChecker.removeOffsets(call.getRequest());
         GroupChecks checks = getChecks(request.getGroupId());
         pendingCalls.put(
                 request.getRequestId(),
@@ -111,8 +111,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     "%s answers request %d twice, or with another id".formatted(machine, request.getRequestId()));
         }
         GroupChecks checks = getChecks(request.getGroupId());
-        checks.responses.checkResponse(request, pending.floorPosition, response);
-        checks.dataOrder.checkResponse(request, pending.floorCount, response);
+        if (!OffsetChecker.checkResponse(request, response)) {
+            Response logResponse = OffsetChecker.removeOffsets(response);
+            checks.responses.checkResponse(pending.request, pending.floorPosition, logResponse);
+            checks.dataOrder.checkResponse(pending.request, pending.floorCount, logResponse);
+        }
     }
 
     @Override

@@ -42,6 +42,7 @@ public enum FaultKind {
     DRAINED_NODE(MembershipFaults::drainNode),
     DECOMMISSIONED_NODE(MembershipFaults::decommissionNode),
     REPLACED_NODE(MembershipFaults::replaceNode),
+    POSITION_JUMP(MembershipFaults::raisePositions),
     FULL_DISK(DiskFaults::fillDisks);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a reference to a static method.

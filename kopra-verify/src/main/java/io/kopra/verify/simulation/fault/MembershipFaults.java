@@ -77,6 +77,12 @@ final class MembershipFaults {
                                 .setNewAddress(spare.getAddress())));
     }
 
+    /** Does what a restore from another cluster does first, while clients hold positions. */
+    static void raisePositions(Fault fault) {
+        long offset = fault.cluster.getMembership().getLatestMap().getPositionOffset();
+        submitChange(fault, MembershipChange.newBuilder().setMinPosition(offset + 1));
+    }
+
     private static Machine findSpare(Fault fault, int site) {
         List<Machine> machines = fault.cluster.getMachines(List.of(site));
         return machines.size() < MAX_NODES_PER_SITE

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
+import io.kopra.api.Positions;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
@@ -109,6 +112,40 @@ class HistoryCheckTest {
         Action second = registry.createAction();
         submitCommit(second, 0L);
         assertViolates("base position", () -> chooseEntry(second, 2));
+    }
+
+    @Test
+    void rejectsCommitOnAPositionFromBeforeAJump() {
+        commitFirstAction();
+        Action second = registry.createAction();
+        Call commit = submitCommit(second, 1L);
+        chooseEntry(second, 2);
+
+        assertViolates(
+                "reused position",
+                () -> answerCall(commit, createAcknowledgement(2).setPosition(Positions.MIN_JUMP + 2)));
+    }
+
+    @Test
+    void requiresAResultUntilTheGroupIsDeletedAndNoneAfterwards() {
+        commitFirstAction();
+        assertViolates(
+                "acknowledged commit",
+                () -> answerCall(
+                        submitCommit(action, null), createAcknowledgement(1).clearResult()));
+        ByteString deletionId =
+                ActionRegistry.encodeTransactionId(0, registry.allocateId()).bytes();
+        Call deletion = submitCall(Request.newBuilder()
+                .setCommit(CommitRequest.newBuilder()
+                        .setTransactionId(deletionId)
+                        .setDeleteGroup(DeleteGroup.getDefaultInstance())));
+        chooseEffects(List.of(
+                RowSpace.USER.createRangeDelete(KeyRanges.ALL_KEYS),
+                RowSpace.TRANSACTION_IDS.createPut(deletionId, ByteString.EMPTY)));
+        answerCall(deletion, Response.newBuilder().setPosition(2));
+
+        answerCall(submitCommit(action, null), createAcknowledgement(1).clearResult());
+        assertViolates("deleted data", () -> answerCall(submitCommit(action, null), createAcknowledgement(1)));
     }
 
     @Test

@@ -1,0 +1,38 @@
+package io.kopra.api;
+
+import io.kopra.api.proto.ErrorCode;
+import java.util.concurrent.TimeUnit;
+
+/** The jumps by which a group's positions avoid those of a lost log or of another cluster. */
+public final class Positions {
+    /** The smallest jump: more positions than a group takes in a year at 30,000 commits a second. */
+    public static final long MIN_JUMP = 1_000_000_000_000L;
+
+    /** The highest {@code min_position}. A JSON number is exact up to this value. */
+    public static final long MAX_MIN_POSITION = 1L << 53;
+
+    private Positions() {}
+
+    /**
+     * Returns the {@code min_position} of a restore into another cluster. No group commits once per microsecond, so the
+     * time also separates two clusters that restore the same backup.
+     *
+     * @param backupPosition the highest known position of the backup, or 0
+     */
+    public static long chooseRestorePosition(long wallMillis, long backupPosition) {
+        return Math.max(TimeUnit.MILLISECONDS.toMicros(wallMillis), backupPosition + MIN_JUMP);
+    }
+
+    /**
+     * Returns what to add to {@code position} to reach {@code minPosition}: 0, or at least {@link #MIN_JUMP}. Throws
+     * {@code INVALID_REQUEST} if {@code minPosition} is above {@link #MAX_MIN_POSITION}.
+     */
+    public static long computeJump(long position, long minPosition) {
+        if (Long.compareUnsigned(minPosition, MAX_MIN_POSITION) > 0) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "min_position must be from 0 to 2^53: " + Long.toUnsignedString(minPosition));
+        }
+        return position >= minPosition ? 0 : Math.max(MIN_JUMP, minPosition - position);
+    }
+}

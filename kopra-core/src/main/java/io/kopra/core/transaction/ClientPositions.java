@@ -1,0 +1,29 @@
+package io.kopra.core.transaction;
+
+import io.kopra.api.Positions;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.proto.GroupStateOrBuilder;
+
+/**
+ * The positions that clients see (journal/client-positions.md). A log position is an index in a group's log, and occurs
+ * again if the log is lost. A client position is that index plus an offset, which grows when a shard recovers from a
+ * lost majority or receives the backup of another cluster. So a client position never names two states of a group.
+ */
+public final class ClientPositions {
+    private ClientPositions() {}
+
+    /** Returns the part of the offset that all groups of {@code shard} share. */
+    public static long computeShardOffset(ShardMap shardMap, int shard) {
+        return shardMap.getPositionOffset() + shardMap.getShards(shard).getRecoveryCount() * Positions.MIN_JUMP;
+    }
+
+    /** Returns the offset of a group in {@code state}. */
+    public static long computeOffset(long shardOffset, GroupStateOrBuilder state) {
+        return shardOffset + state.getPositionOffset();
+    }
+
+    /** {@code state} is the state after {@code logPosition}. Position 0 is the empty group under every offset. */
+    public static long computePosition(long logPosition, long shardOffset, GroupStateOrBuilder state) {
+        return logPosition == 0 ? 0 : logPosition + computeOffset(shardOffset, state);
+    }
+}

@@ -1,0 +1,87 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.GroupStateOrBuilder;
+import io.kopra.core.proto.LastDeletion;
+import io.kopra.core.proto.TransactionRecord;
+
+/**
+ * Removes the results and error messages from a deleted group's transaction records (journal/group-deletion.md). One
+ * entry rewrites a bounded number of records. If more remain, the group's state has the next key, and the deletion's
+ * outcome stays unknown until its resends have erased them all.
+ */
+final class ResultEraser {
+    /** A page has up to {@link io.kopra.api.Limits#DEFAULT_PAGE_ROWS} records. */
+    static final int MAX_PAGES_PER_ENTRY = 64;
+
+    private ResultEraser() {}
+
+    /** Records that {@code entry} deletes the group, deletes the dead letters, and erases the first records. */
+    static void startErasure(EntryBuilder entry) {
+        GroupState.Builder state = entry.getState();
+        if (state.getDeadLetterCount() > 0) {
+            entry.addMutation(RowSpace.DEAD_LETTERS.createRangeDelete(KeyRanges.ALL_KEYS));
+            state.clearDeadLetterCount();
+        }
+        state.setLastDeletion(LastDeletion.newBuilder()
+                .setPosition(entry.getPosition())
+                .setNextRecordKey(RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY)));
+        continueErasure(entry);
+    }
+
+    static boolean isErasing(GroupStateOrBuilder state) {
+        return !state.getLastDeletion().getNextRecordKey().isEmpty();
+    }
+
+    static void continueErasure(EntryBuilder entry) {
+        ByteString nextKey = entry.getState().getLastDeletion().getNextRecordKey();
+        for (int pageCount = 0; pageCount < MAX_PAGES_PER_ENTRY && !nextKey.isEmpty(); pageCount++) {
+            nextKey = erasePage(nextKey, entry);
+        }
+        entry.getState().getLastDeletionBuilder().setNextRecordKey(nextKey);
+    }
+
+    /** Returns the part of {@code record} that deduplication needs. */
+    static TransactionRecord eraseRecord(TransactionRecord record) {
+        TransactionRecord.Builder erased = record.toBuilder().clearResult();
+        if (record.hasError()) {
+            erased.setError(
+                    RequestError.newBuilder().setCodeValue(record.getError().getCodeValue()));
+        }
+        return erased.build();
+    }
+
+    /** Returns the stored key at which the next page starts, or an empty key after the last page. */
+    private static ByteString erasePage(ByteString startKey, EntryBuilder entry) {
+        GroupState.Builder state = entry.getState();
+        long deletionPosition = state.getLastDeletion().getPosition();
+        RowSpace restoredSpace = RowSpace.getRestoredIdSpace(state);
+        boolean isRestored = !RowSpace.TRANSACTION_IDS.containsKey(startKey);
+        if (isRestored && (!state.hasLastRestore() || state.getLastRestore().getPosition() > deletionPosition)) {
+            return ByteString.EMPTY;
+        }
+        RowSpace space = isRestored ? restoredSpace : RowSpace.TRANSACTION_IDS;
+        QueryResult page = new RowSpaceReader(space, entry.getContext().rows())
+                .scanRows(Scan.newBuilder()
+                        .setRange(KeyRanges.createRange(RowSpace.decodeKey(startKey), ByteString.EMPTY))
+                        .build());
+        for (Row row : page.getRowsList()) {
+            TransactionRecord record = StoredMessages.parseMessage(TransactionRecord.parser(), row.getValue());
+            TransactionRecord erased = eraseRecord(record);
+            if ((isRestored || record.getPosition() < deletionPosition) && !erased.equals(record)) {
+                entry.addMutation(space.createPut(row.getKey(), erased.toByteString()));
+            }
+        }
+        if (page.getHasMore()) {
+            return space.encodeKey(
+                    KeyRanges.computeSuccessor(page.getRowsList().getLast().getKey()));
+        }
+        return isRestored ? ByteString.EMPTY : restoredSpace.encodeKey(ByteString.EMPTY);
+    }
+}

@@ -1,0 +1,166 @@
+package io.kopra.core.transaction;
+
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createCommit;
+import static io.kopra.core.transaction.TestCalls.createNamedCall;
+import static io.kopra.core.transaction.TestCalls.createPut;
+import static io.kopra.core.transaction.TestCalls.createSend;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.Row;
+import io.kopra.core.proto.Call;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RestoredTransactionsTest {
+    private final TestGroup group = new TestGroup();
+
+    @Test
+    void replayAfterRestoreExecutesOnlyTheUndoneNamedIds() {
+        List<Call> deliveries = IntStream.range(0, 10)
+                .mapToObj(index -> createNamedCall("mail-" + index, createPut("mail-" + index, "body")))
+                .toList();
+        deliveries.subList(0, 5).forEach(group::submitCall);
+        RestoreChunk.Builder backup = group.createBackup();
+        deliveries.subList(5, 10).forEach(group::submitCall);
+
+        group.restoreBackup(backup);
+
+        assertThat(deliveries.stream().map(call -> group.submitCall(call).getPosition()))
+                .containsExactly(1L, 2L, 3L, 4L, 5L, 12L, 13L, 14L, 15L, 16L);
+        assertThat(group.listUserRows()).hasSize(10);
+    }
+
+    @Test
+    void refusesUndoneGeneratedIdsAndWritesWhoseMessagesSurvive() {
+        Call kept = createCall(createPut("kept", "1"));
+        group.submitCall(kept);
+        RestoreChunk.Builder backup = group.createBackup();
+        Call undone = createCall(createPut("undone", "1"));
+        Call send = createNamedCall("send", createSend("", List.of("receiver")));
+        List.of(undone, send).forEach(group::submitCall);
+
+        group.restoreBackup(backup);
+
+        assertThat(group.submitCall(kept))
+                .isEqualTo(Response.newBuilder().setPosition(1).build());
+        assertThat(submitForCode(group, undone)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+        assertThat(submitForCode(group, send)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+
+        group.restoreBackup(backup.setIsClusterRestore(true));
+
+        assertThat(submitForCode(group, undone)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+        assertThat(group.submitCall(send))
+                .isEqualTo(Response.newBuilder().setPosition(6).build());
+    }
+
+    @Test
+    void keepsCancellations() {
+        RestoreChunk.Builder backup = group.createBackup();
+        group.submitCall(createNamedCall("order", createPut("key", "1").setBasePosition(Long.MAX_VALUE)));
+
+        group.restoreBackup(backup);
+
+        assertThat(submitForCode(group, createNamedCall("order", createPut("key", "1"))))
+                .isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    @Test
+    void remembersTheMessagesOfARestoredIdAfterAnOlderBackupReplacesIt() {
+        RestoreChunk.Builder olderBackup = group.createBackup();
+        Call send = createNamedCall("send", createSend("", List.of("receiver")));
+        group.submitCall(send);
+        TestGroup newGroup = new TestGroup();
+
+        newGroup.restoreBackup(group.createBackup().setIsClusterRestore(true));
+        assertThat(newGroup.submitCall(send).hasError()).isFalse();
+        newGroup.restoreBackup(olderBackup);
+
+        assertThat(submitForCode(newGroup, send)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+        assertThat(newGroup.state.getOutboxMessageCount()).isZero();
+    }
+
+    @Test
+    void leavesGeneratedIdsUnknownAfterABackupThatLacksThem() {
+        Call put = createCall(createPut("key", "1"));
+        group.submitCall(put);
+
+        group.restoreBackup(group.createBackup().clearStoredState().clearTransactionRows());
+
+        assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+    }
+
+    @Test
+    void refusesMalformedChunks() {
+        group.submitCall(createCall(createPut("key", "1")));
+        ByteString malformed = ByteString.fromHex("ff");
+        Row record = group.createBackup().getTransactionRows(0);
+
+        assertThat(List.of(
+                        group.createBackup().setStoredState(malformed),
+                        group.createBackup().setMinPosition(-1),
+                        group.createBackup()
+                                .addTransactionRows(record.toBuilder().setKey(malformed)),
+                        group.createBackup()
+                                .addTransactionRows(record.toBuilder().setValue(malformed))))
+                .allMatch(chunk -> group.restoreBackup(chunk).getError().getCode() == ErrorCode.INVALID_REQUEST);
+    }
+
+    /** Backups of two groups are restored into either, in any order, and some restores are abandoned. */
+    @Test
+    void reportsAResendAsCommittedExactlyIfTheRowsContainItOnce() {
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            List<TestGroup> groups = List.of(new TestGroup(), new TestGroup());
+            List<RestoreChunk.Builder> backups = new ArrayList<>(List.of(group.createBackup()));
+            List<Call> calls = IntStream.range(0, 20)
+                    .mapToObj(RestoredTransactionsTest::createIncrement)
+                    .toList();
+            for (int step = 0; step < 200; step++) {
+                TestGroup target = groups.get(random.nextInt(groups.size()));
+                RestoreChunk.Builder backup = backups.get(random.nextInt(backups.size()));
+                int index = random.nextInt(calls.size());
+                switch (random.nextInt(12)) {
+                    case 0 -> backups.add(target.createBackup());
+                    case 1 -> target.restoreBackup(backup.setIsLast(true).setIsClusterRestore(random.nextBoolean()));
+                    case 2 -> target.restoreBackup(backup.setIsLast(false));
+                    default -> {
+                        boolean isCommitted =
+                                !target.submitCall(calls.get(index)).hasError();
+                        QueryResult count = target.executeQuery(Query.newBuilder()
+                                .setGet(Key.fromElements((long) index).bytes()));
+                        assertThat(Counters.decodeCounter(count.hasValue() ? count.getValue() : null))
+                                .as("seed=%d, step=%d", seed, step)
+                                .isEqualTo(isCommitted ? 1 : 0);
+                    }
+                }
+            }
+        }
+    }
+
+    private static Call createIncrement(int index) {
+        ConditionalWriteBuilder write = new ConditionalWriteBuilder().addLong(Key.fromElements((long) index), 1);
+        if (index % 3 == 0) {
+            write.enqueueMessage(TestCalls.createMessage("", List.of("receiver")));
+        }
+        CommitRequest.Builder commit = createCommit().setConditionalWrite(write.build());
+        return index % 2 == 0 ? createNamedCall("increment-" + index, commit) : createCall(commit);
+    }
+
+    private static ErrorCode submitForCode(TestGroup target, Call call) {
+        return target.submitCall(call).getError().getCode();
+    }
+}

@@ -1,0 +1,111 @@
+package io.kopra.core.transaction;
+
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createCommit;
+import static io.kopra.core.transaction.TestCalls.createGroupDelete;
+import static io.kopra.core.transaction.TestCalls.createMessage;
+import static io.kopra.core.transaction.TestCalls.createNamedCall;
+import static io.kopra.core.transaction.TestCalls.createProcedureCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Key;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ResultEraserTest {
+    private static final String SUBJECT = "private subject";
+
+    private final TestGroup group = new TestGroup((transaction, argument) -> {
+        if (argument.toStringUtf8().startsWith("invalid")) {
+            throw new IllegalArgumentException(argument.toStringUtf8());
+        }
+        transaction.putValue(Key.fromText("key"), argument);
+        return argument;
+    });
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionKeepsOnlyThePositionAndErrorCodeOfEachId(boolean isRestored) {
+        List<Call> calls = List.of(
+                createNamedCall("named", createProcedureCommit(SUBJECT)),
+                createCall(createProcedureCommit(SUBJECT)),
+                createNamedCall("refused", createProcedureCommit("invalid " + SUBJECT)));
+        calls.forEach(group::submitCall);
+        Call.Builder delivery = createCall(createCommit()).toBuilder();
+        delivery.getDeliveryBuilder()
+                .setSenderGroupId("sender")
+                .setMessage(createMessage("invalid " + SUBJECT, List.of()))
+                .getSequenceBuilder()
+                .setPosition(1);
+        group.submitCall(delivery.build());
+        if (isRestored) {
+            group.restoreBackup(group.createBackup());
+            group.restoreBackup(group.createBackup().setIsLast(false));
+        }
+
+        assertThat(group.submitCall(createCall(createGroupDelete())).hasError()).isFalse();
+
+        assertThat(countRowsWithSubject()).isZero();
+        assertThat(group.state.getDeadLetterCount()).isZero();
+        assertThat(calls.stream().map(group::submitCall))
+                .containsExactly(
+                        Response.newBuilder().setPosition(1).build(),
+                        Response.newBuilder().setPosition(2).build(),
+                        Response.newBuilder()
+                                .setPosition(3)
+                                .setError(RequestError.newBuilder().setCode(ErrorCode.PROCEDURE_FAILED))
+                                .build());
+    }
+
+    @Test
+    void restoreOfADeletedGroupErasesResults() {
+        group.submitCall(createNamedCall("named", createProcedureCommit(SUBJECT)));
+
+        group.restoreBackup(group.createBackup().clearRows().setIsDeleted(true));
+
+        assertThat(countRowsWithSubject()).isZero();
+    }
+
+    @Test
+    void deletionStaysUnknownUntilItsResendsHaveErasedEveryResult() {
+        // Each of these records fills one page.
+        String largeSubject = SUBJECT + " ".repeat(Limits.MAX_PAGE_BYTES - SUBJECT.length());
+        CommitRequest.Builder largeCommit = createProcedureCommit(largeSubject);
+        List<Call> calls = IntStream.rangeClosed(0, ResultEraser.MAX_PAGES_PER_ENTRY)
+                .mapToObj(index -> createNamedCall("name-" + index, largeCommit))
+                .toList();
+        calls.forEach(group::submitCall);
+        Call deletion = createCall(createGroupDelete());
+
+        assertThat(group.submitCall(deletion).getError().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(countRowsWithSubject()).isEqualTo(1);
+        assertThat(calls).allMatch(call -> group.submitCall(call).getResult().isEmpty());
+        List<Call> laterCalls = IntStream.range(0, 500)
+                .mapToObj(index -> createNamedCall("later-" + index, createProcedureCommit("later")))
+                .toList();
+        laterCalls.forEach(group::submitCall);
+
+        assertThat(group.submitCall(deletion))
+                .isEqualTo(Response.newBuilder().setPosition(calls.size() + 1L).build());
+        assertThat(countRowsWithSubject()).isZero();
+        assertThat(laterCalls)
+                .noneMatch(call -> group.submitCall(call).getResult().isEmpty());
+    }
+
+    private long countRowsWithSubject() {
+        return Arrays.stream(RowSpace.values())
+                .flatMap(space -> group.listStoredRows(space).stream())
+                .filter(row -> row.getValue().toStringUtf8().contains(SUBJECT))
+                .count();
+    }
+}

@@ -32,6 +32,9 @@ final class DeliveryStream {
     /** The last message that is known to exist. */
     private MessageSequence listedSequence;
 
+    /** Every message through this sequence was in flight at a failure, or is acknowledged. */
+    private MessageSequence attemptedSequence = OutboxKeys.NO_SEQUENCE;
+
     private int windowMessages = INITIAL_WINDOW_MESSAGES;
     private int outstandingCallCount;
     private long outstandingBytes;
@@ -100,13 +103,18 @@ final class DeliveryStream {
         readSequence = endSequence;
     }
 
-    /** An acknowledged message is not named as predecessor: the receiver's mark is known to cover it. */
-    Delivery startDelivery(String senderGroupId, Payload payload) {
+    /**
+     * An acknowledged message is not named as predecessor: the receiver's mark is known to cover it.
+     *
+     * @param isInherited whether an earlier stream or leader may have sent the message
+     */
+    Delivery startDelivery(String senderGroupId, Payload payload, boolean isInherited) {
         Delivery.Builder delivery = Delivery.newBuilder()
                 .setSenderGroupId(senderGroupId)
                 .setSequence(payload.sequence())
                 .setMessage(payload.message().getMessage())
                 .setAuthority(payload.message().getAuthority())
+                .setIsRedelivery(isInherited || !OutboxKeys.isBefore(attemptedSequence, payload.sequence()))
                 .setHasTimedOut(timeoutCount >= MAX_HANDLER_TIMEOUTS
                         && payload.sequence().equals(timedOutSequence));
         if (!unacknowledgedSequences.isEmpty()) {
@@ -143,6 +151,7 @@ final class DeliveryStream {
     /** Prepares to send the unacknowledged messages again. */
     void rewindWindow() {
         unacknowledgedSequences.clear();
+        attemptedSequence = OutboxKeys.isBefore(attemptedSequence, readSequence) ? readSequence : attemptedSequence;
         readSequence = acknowledgedSequence;
         windowMessages = 1;
         consecutiveFailureCount++;

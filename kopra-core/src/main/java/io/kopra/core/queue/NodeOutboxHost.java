@@ -17,6 +17,11 @@ public record NodeOutboxHost(NodeContext context, BiConsumer<Call, Consumer<Resp
     }
 
     @Override
+    public long getWallMillis() {
+        return context.runtime().environment().clock().getWallMillis();
+    }
+
+    @Override
     public void scheduleAfter(long delayNanos, Runnable action) {
         context.runtime().timers().scheduleAfter(delayNanos, action);
     }

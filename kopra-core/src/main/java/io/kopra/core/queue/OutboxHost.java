@@ -10,6 +10,8 @@ import java.util.function.Function;
 public interface OutboxHost {
     long getNowNanos();
 
+    long getWallMillis();
+
     void scheduleAfter(long delayNanos, Runnable action);
 
     /** Routes {@code call} to the leader of its group, and responds exactly once. */

@@ -35,6 +35,9 @@ final class Sender {
     private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
     private static final int MAX_STREAMS_PER_READ = 512;
 
+    /** Longer than a commit normally takes, and shorter than any restart or failover. */
+    private static final long MAX_OWN_MESSAGE_AGE_MILLIS = 500;
+
     private final String groupId;
     private final OutboxDispatcher dispatcher;
     private final OutboxHost host;
@@ -42,6 +45,9 @@ final class Sender {
     private final ReceiptQueue receipts;
     private final Map<String, DeliveryStream> streams = new HashMap<>();
     private final ArrayDeque<DeliveryStream> readableStreams = new ArrayDeque<>(1);
+
+    private final long creationMillis;
+    private final long initialEndPosition;
 
     /** The committed outbox has the messages after this sequence, through {@link #outboxEnd}. */
     private MessageSequence outboxStart;
@@ -73,6 +79,8 @@ final class Sender {
         this.receipts = new ReceiptQueue(groupId, host, () -> dispatcher.queueSender(this));
         this.outboxStart = OutboxKeys.createEndSequence(state.getFirstOutboxPosition() - 1);
         this.outboxEnd = outboxStart;
+        this.creationMillis = host.getWallMillis();
+        this.initialEndPosition = state.getLastOutboxPosition();
         this.listedSequence = outboxStart;
     }
 
@@ -246,7 +254,7 @@ final class Sender {
                         .setGroupId(stream.getReceiverGroupId())
                         .setTimeoutMillis(CALL_TIMEOUT_MILLIS))
                 .setIsPrivileged(true)
-                .setDelivery(stream.startDelivery(groupId, payload))
+                .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload)))
                 .build();
         host.submitCall(call, response -> {
             outstandingBytes -= payload.sizeBytes();
@@ -264,6 +272,13 @@ final class Sender {
                             .build()));
             advanceStream(stream);
         });
+    }
+
+    private boolean isInherited(Payload payload) {
+        return hasEvictedStreams
+                || (payload.sequence().getPosition() <= initialEndPosition
+                        && Math.abs(creationMillis - payload.message().getEnqueuedMillis())
+                                > MAX_OWN_MESSAGE_AGE_MILLIS);
     }
 
     /** Takes the stream's next step, unless it waits for a read, a response or its backoff. */

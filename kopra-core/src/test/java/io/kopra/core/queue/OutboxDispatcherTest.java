@@ -47,6 +47,17 @@ class OutboxDispatcherTest {
     }
 
     @Test
+    void flagsEveryDeliveryOfAMessageButTheFirst() {
+        network.receiverErrors = _ -> ErrorCode.OUTCOME_UNKNOWN;
+        network.sendMessage("message", List.of(RECEIVER_ID));
+        network.runForMillis(2_000);
+        network.changeLeader();
+        network.runForMillis(2_000);
+
+        assertThat(network.redeliveryCount).isGreaterThan(2).isEqualTo(network.deliveryCount - 1);
+    }
+
+    @Test
     void pipelinesMessagesToOneReceiver() {
         List<String> arguments = createNames("message", 2_000);
         arguments.forEach(argument -> network.sendMessage(argument, List.of(RECEIVER_ID)));

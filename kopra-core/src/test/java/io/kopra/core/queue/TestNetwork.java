@@ -45,6 +45,7 @@ final class TestNetwork implements OutboxHost {
 
     boolean isHandlerBroken;
     int deliveryCount;
+    int redeliveryCount;
     long maxInFlightBytes;
     OutboxDispatcher dispatcher;
 
@@ -116,6 +117,11 @@ final class TestNetwork implements OutboxHost {
     }
 
     @Override
+    public long getWallMillis() {
+        return TestGroup.START_MILLIS + nowNanos / MILLISECOND;
+    }
+
+    @Override
     public void scheduleAfter(long delayNanos, Runnable action) {
         events.add(new Event(nowNanos + delayNanos, nextOrder++, action));
     }
@@ -123,6 +129,7 @@ final class TestNetwork implements OutboxHost {
     @Override
     public void submitCall(Call call, Consumer<Response> onResponse) {
         deliveryCount += call.hasDelivery() ? 1 : 0;
+        redeliveryCount += call.getDelivery().getIsRedelivery() ? 1 : 0;
         if (isFaulty()) {
             onResponse.accept(createError(ErrorCode.OVERLOADED));
             return;

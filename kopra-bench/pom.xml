@@ -7,6 +7,7 @@
 
   <dependencies>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-mail</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId><version>2.2.2</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.22.4</version></dependency>

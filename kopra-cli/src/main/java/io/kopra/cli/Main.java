@@ -1,5 +1,7 @@
 package io.kopra.cli;
 
+import io.kopra.cli.command.BenchProtocolCommand;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
@@ -66,6 +68,7 @@ public final class Main {
             BenchCommand.class,
             BenchMergeCommand.class,
             BenchCostsCommand.class,
+            BenchProtocolCommand.class,
             VerifyCommand.class,
             CreateCacheCommand.class);
 

@@ -1,0 +1,131 @@
+package io.kopra.bench.protocol;
+
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import io.kopra.core.proto.Effects;
+import java.util.EnumMap;
+import java.util.HashMap;
+import io.kopra.api.KeyRanges;
+import java.util.List;
+import java.util.Map;
+import io.kopra.api.proto.Mutation;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import io.kopra.core.environment.ReadMode;
+import io.kopra.core.environment.Storage;
+import io.kopra.core.environment.StorageBatch;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.transaction.StoredMessages;
+import io.kopra.core.environment.Table;
+import java.util.TreeMap;
+
+import java.util.function.LongConsumer;
+
+/** Storage on the heap. Batches are applied only between a node's iterations, so the live tables serve as snapshots. */
+final class MemoryStorage implements Storage, StoreSnapshot {
+    private record Submission(StorageBatch batch, Runnable onSynced, Runnable onWritten) {}
+
+    private final Map<Table, NavigableMap<ByteString, ByteString>> tables = new EnumMap<>(Table.class);
+    private final Map<ByteString, NavigableMap<ByteString, ByteString>> rowsByGroup = new HashMap<>();
+    private final List<Submission> submissions = new ArrayList<>();
+    private final LongConsumer onRecordCount;
+
+    MemoryStorage(LongConsumer onRecordCount) {
+        this.onRecordCount = onRecordCount;
+    }
+
+    @Override
+    public long replayWal(BatchReplayer replayer) {
+        return 0;
+    }
+
+    @Override
+    public void submitBatch(StorageBatch batch, Runnable onSynced, Runnable onWritten) {
+        onRecordCount.accept(batch.records().getGroupRecordsCount());
+        submissions.add(new Submission(batch, onSynced, onWritten));
+    }
+
+    /** Applies the submitted batches, and passes their callbacks to {@code eventQueue}. */
+    void applyBatches(Consumer<Runnable> eventQueue) {
+        for (Submission submission : submissions) {
+            submission.batch().writes().forEach(this::applyWrite);
+            eventQueue.accept(submission.onSynced());
+            eventQueue.accept(submission.onWritten());
+        }
+        submissions.clear();
+    }
+
+    private void applyWrite(StoreWrite write) {
+        switch (write) {
+            case StoreWrite.Put put -> getTable(put.table()).put(put.key(), put.value());
+            case StoreWrite.Delete delete -> getTable(delete.table()).remove(delete.key());
+            case StoreWrite.DeleteRange range -> getTable(range.table()).subMap(range.start(), range.end()).clear();
+            case StoreWrite.ApplyEffects(ByteString groupKey, ByteString effects) ->
+                StoredMessages.parseMessage(Effects.parser(), effects)
+                        .getMutationsList()
+                        .forEach(mutation -> applyMutation(getRows(groupKey), mutation));
+        }
+    }
+
+    private static void applyMutation(NavigableMap<ByteString, ByteString> rows, Mutation mutation) {
+        if (mutation.hasPut()) {
+            rows.put(mutation.getPut().getKey(), mutation.getPut().getValue());
+        } else if (mutation.hasDelete()) {
+            rows.remove(mutation.getDelete());
+        } else {
+            rows.subMap(mutation.getDeleteRange().getStart(), mutation.getDeleteRange().getEnd()).clear();
+        }
+    }
+
+    private NavigableMap<ByteString, ByteString> getTable(Table table) {
+        return tables.computeIfAbsent(table, _ -> new TreeMap<>(KeyRanges.KEY_ORDER));
+    }
+
+    private NavigableMap<ByteString, ByteString> getRows(ByteString groupKey) {
+        return rowsByGroup.computeIfAbsent(groupKey, _ -> new TreeMap<>(KeyRanges.KEY_ORDER));
+    }
+
+    @Override
+    public @Nullable ByteString getValue(Table table, ByteString key) {
+        return getTable(table).get(key);
+    }
+
+    @Override
+    public @Nullable ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
+        return getRows(groupKey).get(key);
+    }
+
+    @Override
+    public void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor) {
+        visitRows(getTable(table).subMap(start, true, end, false), isReverse, visitor);
+    }
+
+    @Override
+    public void scanRows(
+            ByteString groupKey, ByteString start, ByteString end, boolean isReverse, ReadMode mode, RowVisitor visitor) {
+        visitRows(getRows(groupKey).subMap(start, true, end, false), isReverse, visitor);
+    }
+
+    private static void visitRows(NavigableMap<ByteString, ByteString> rows, boolean isReverse, RowVisitor visitor) {
+        for (var row : (isReverse ? rows.descendingMap() : rows).entrySet()) {
+            if (!visitor.visitRow(row.getKey(), row.getValue())) {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public StoreSnapshot acquireSnapshot() {
+        return this;
+    }
+
+    @Override
+    public boolean isDiskFull() {
+        return false;
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,95 @@
+package io.kopra.bench.protocol;
+
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import io.kopra.core.environment.Environment;
+import java.util.HashMap;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import io.kopra.core.environment.Network;
+import io.kopra.core.Node;
+import io.kopra.core.NodeSettings;
+import io.kopra.api.Procedure;
+import java.util.function.Supplier;
+import io.kopra.core.environment.Workers;
+
+import com.sun.management.ThreadMXBean;
+import io.kopra.core.environment.Clock;
+import java.util.ServiceLoader;
+import java.util.SplittableRandom;
+
+/** A node whose events and worker jobs run on the caller's thread, and what they cost. */
+final class MeteredNode implements Workers {
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private static final long HEAP_BYTES = 2L << 30;
+
+    final Meter meter = new Meter();
+    final Node node;
+
+    private final MemoryStorage storage = new MemoryStorage(count -> meter.walRecordCount += count);
+    private final ArrayDeque<Runnable> events = new ArrayDeque<>();
+
+    /** Totals since the last {@link #resetTotals}. */
+    static final class Meter {
+        long cpuNanos;
+        long allocatedBytes;
+        long handOffCount;
+        long messageCount;
+        long walRecordCount;
+
+        void resetTotals() {
+            cpuNanos = allocatedBytes = handOffCount = messageCount = walRecordCount = 0;
+        }
+    }
+
+    MeteredNode(String name, Clock clock, BiConsumer<String, ByteString> transport) {
+        Network network = (address, _, frame) -> {
+            meter.messageCount += frame.getGroupMessagesCount() + frame.getNodeMessagesCount();
+            transport.accept(address, frame.toByteString());
+            // A server encodes into a pooled buffer.
+            meter.allocatedBytes -= frame.getSerializedSize();
+        };
+        Map<String, Procedure> procedures = new HashMap<>();
+        ServiceLoader.load(Procedure.class).forEach(procedure -> procedures.put(procedure.getName(), procedure));
+        NodeSettings settings = new NodeSettings(
+                name,
+                name,
+                NodeSettings.Timing.DEFAULT,
+                NodeSettings.Capacity.computeForHeap(HEAP_BYTES),
+                NodeSettings.ReadPolicy.ADAPTIVE);
+        Environment environment = new Environment(clock, new SplittableRandom(name.hashCode()), storage, network, this, reason -> {
+            throw new IllegalStateException(reason);
+        });
+        node = new Node(settings, environment, procedures);
+    }
+
+    void queueEvent(Runnable event) {
+        events.add(event);
+    }
+
+    void runIteration() {
+        storage.applyBatches(events::add);
+        meter.cpuNanos -= THREADS.getCurrentThreadCpuTime();
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        for (Runnable event; (event = events.poll()) != null; ) {
+            event.run();
+        }
+        node.finishIteration();
+        meter.allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+        meter.cpuNanos += THREADS.getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public <T> void submitJob(Supplier<T> job, Consumer<T> onResult) {
+        meter.handOffCount++;
+        submitShortJob(job, onResult);
+    }
+
+    @Override
+    public <T> void submitShortJob(Supplier<T> job, Consumer<T> onResult) {
+        T result = job.get();
+        events.add(() -> onResult.accept(result));
+    }
+}

@@ -85,6 +85,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- One JVM for every eight cores, and at least one. A test may start five nodes. -->
+          <forkCount>0.125C</forkCount>
         </configuration>
       </plugin>
     </plugins>

@@ -1,12 +1,11 @@
 package io.kopra.cli;
 
-import io.kopra.cli.command.BenchProtocolCommand;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
 import io.kopra.cli.command.BenchCostsCommand;
 import io.kopra.cli.command.BenchMergeCommand;
+import io.kopra.cli.command.BenchProtocolCommand;
 import io.kopra.cli.command.CallCommand;
 import io.kopra.cli.command.CertCommand;
 import io.kopra.cli.command.ClusterCommand;

@@ -58,7 +58,7 @@ class ArchitectureTest {
                 .whereLayer("server")
                 .mayOnlyAccessLayers("api", "client", "core", "storage")
                 .whereLayer("bench")
-                .mayOnlyAccessLayers("api", "client", "mail")
+                .mayOnlyAccessLayers("api", "client", "mail", "core")
                 .whereLayer("cli")
                 .mayNotBeAccessedByAnyLayer()
                 .check(CLASSES);

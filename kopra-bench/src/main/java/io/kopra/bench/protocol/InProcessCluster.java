@@ -1,24 +1,22 @@
 package io.kopra.bench.protocol;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import io.kopra.core.proto.Call;
-import java.util.function.Consumer;
-import io.kopra.core.proto.Frame;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.membership.ShardMaps;
-import io.kopra.api.Shards;
 import io.kopra.api.proto.Site;
-import io.kopra.core.transaction.StoredMessages;
-import io.kopra.core.environment.ThreadClock;
-
 import io.kopra.core.environment.Clock;
+import io.kopra.core.environment.ThreadClock;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /** Five nodes in virtual time. Each runs one iteration per millisecond, as under load. Frames are encoded and decoded. */
 final class InProcessCluster implements Clock, ThreadClock {
@@ -39,7 +37,11 @@ final class InProcessCluster implements Clock, ThreadClock {
         for (String name : SITES) {
             int site = nodes.size();
             sites.add(Site.newBuilder().setName(name).build());
-            members.add(Member.newBuilder().setNodeName(name).setAddress(name).setSite(site).build());
+            members.add(Member.newBuilder()
+                    .setNodeName(name)
+                    .setAddress(name)
+                    .setSite(site)
+                    .build());
             nodes.add(new MeteredNode(name, this, (address, frame) -> sendFrame(site, SITES.indexOf(address), frame)));
         }
         ShardMap shardMap = ShardMaps.createShardMap("bench", sites, members, Shards.DEFAULT_SHARD_COUNT);
@@ -54,15 +56,14 @@ final class InProcessCluster implements Clock, ThreadClock {
     private void sendFrame(int senderSite, int receiverSite, ByteString frame) {
         MeteredNode receiver = nodes.get(receiverSite);
         deliveriesByMillis
-                .computeIfAbsent(nowMillis + (long) HOP_MILLIS * Math.abs(senderSite - receiverSite), _ -> new ArrayList<>())
+                .computeIfAbsent(
+                        nowMillis + (long) HOP_MILLIS * Math.abs(senderSite - receiverSite), _ -> new ArrayList<>())
                 .add(() -> receiver.queueEvent(
                         () -> receiver.node.receiveFrame(StoredMessages.parseMessage(Frame.parser(), frame))));
     }
 
     void submitRequest(int site, Request request, Consumer<Response> onResponse) {
-        MeteredNode metered = nodes.get(site);
-        Call call = Call.newBuilder().setRequest(request).build();
-        metered.queueEvent(() -> metered.node.submitCall(call, onResponse));
+        nodes.get(site).queueRequest(request, onResponse);
     }
 
     void advanceTime(int millis) {

@@ -1,27 +1,26 @@
 package io.kopra.bench.protocol;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import io.kopra.core.proto.Effects;
-import java.util.EnumMap;
-import java.util.HashMap;
 import io.kopra.api.KeyRanges;
-import java.util.List;
-import java.util.Map;
 import io.kopra.api.proto.Mutation;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
-import io.kopra.core.transaction.StoredMessages;
 import io.kopra.core.environment.Table;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
-
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Storage on the heap. Batches are applied only between a node's iterations, so the live tables serve as snapshots. */
 final class MemoryStorage implements Storage, StoreSnapshot {
@@ -61,7 +60,8 @@ final class MemoryStorage implements Storage, StoreSnapshot {
         switch (write) {
             case StoreWrite.Put put -> getTable(put.table()).put(put.key(), put.value());
             case StoreWrite.Delete delete -> getTable(delete.table()).remove(delete.key());
-            case StoreWrite.DeleteRange range -> getTable(range.table()).subMap(range.start(), range.end()).clear();
+            case StoreWrite.DeleteRange range ->
+                getTable(range.table()).subMap(range.start(), range.end()).clear();
             case StoreWrite.ApplyEffects(ByteString groupKey, ByteString effects) ->
                 StoredMessages.parseMessage(Effects.parser(), effects)
                         .getMutationsList()
@@ -75,7 +75,10 @@ final class MemoryStorage implements Storage, StoreSnapshot {
         } else if (mutation.hasDelete()) {
             rows.remove(mutation.getDelete());
         } else {
-            rows.subMap(mutation.getDeleteRange().getStart(), mutation.getDeleteRange().getEnd()).clear();
+            rows.subMap(
+                            mutation.getDeleteRange().getStart(),
+                            mutation.getDeleteRange().getEnd())
+                    .clear();
         }
     }
 
@@ -104,7 +107,12 @@ final class MemoryStorage implements Storage, StoreSnapshot {
 
     @Override
     public void scanRows(
-            ByteString groupKey, ByteString start, ByteString end, boolean isReverse, ReadMode mode, RowVisitor visitor) {
+            ByteString groupKey,
+            ByteString start,
+            ByteString end,
+            boolean isReverse,
+            ReadMode mode,
+            RowVisitor visitor) {
         visitRows(getRows(groupKey).subMap(start, true, end, false), isReverse, visitor);
     }
 

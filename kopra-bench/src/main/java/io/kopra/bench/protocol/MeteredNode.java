@@ -1,24 +1,29 @@
 package io.kopra.bench.protocol;
 
-import java.util.ArrayDeque;
-import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import io.kopra.core.environment.Environment;
-import java.util.HashMap;
-import java.lang.management.ManagementFactory;
-import java.util.Map;
-import io.kopra.core.environment.Network;
+import com.sun.management.ThreadMXBean;
+import io.kopra.api.Procedure;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
 import io.kopra.core.Node;
 import io.kopra.core.NodeSettings;
-import io.kopra.api.Procedure;
-import java.util.function.Supplier;
-import io.kopra.core.environment.Workers;
-
-import com.sun.management.ThreadMXBean;
+import io.kopra.core.clock.SenderClock;
 import io.kopra.core.environment.Clock;
+import io.kopra.core.environment.Environment;
+import io.kopra.core.environment.Network;
+import io.kopra.core.environment.Workers;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.ClockEvidence;
+import io.kopra.core.runtime.Intervals;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A node whose events and worker jobs run on the caller's thread, and what they cost. */
 final class MeteredNode implements Workers {
@@ -27,6 +32,12 @@ final class MeteredNode implements Workers {
 
     final Meter meter = new Meter();
     final Node node;
+
+    /** The clock of this site's client, which sends one batch in each iteration. */
+    private final SenderClock clientClock;
+
+    private final Clock clock;
+    private ClockEvidence evidence = ClockEvidence.getDefaultInstance();
 
     private final MemoryStorage storage = new MemoryStorage(count -> meter.walRecordCount += count);
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
@@ -59,17 +70,26 @@ final class MeteredNode implements Workers {
                 NodeSettings.Timing.DEFAULT,
                 NodeSettings.Capacity.computeForHeap(HEAP_BYTES),
                 NodeSettings.ReadPolicy.ADAPTIVE);
-        Environment environment = new Environment(clock, new SplittableRandom(name.hashCode()), storage, network, this, reason -> {
-            throw new IllegalStateException(reason);
-        });
+        Environment environment =
+                new Environment(clock, new SplittableRandom(name.hashCode()), storage, network, this, reason -> {
+                    throw new IllegalStateException(reason);
+                });
         node = new Node(settings, environment, procedures);
+        this.clock = clock;
+        clientClock = new SenderClock(clock, Intervals.fromTiming(settings.timing()));
     }
 
     void queueEvent(Runnable event) {
         events.add(event);
     }
 
+    void queueRequest(Request request, Consumer<Response> onResponse) {
+        events.add(() -> node.submitCall(
+                Call.newBuilder().setRequest(request).setClockEvidence(evidence).build(), onResponse));
+    }
+
     void runIteration() {
+        evidence = clientClock.recordMessage(clock.getMonotonicNanos());
         storage.applyBatches(events::add);
         meter.cpuNanos -= THREADS.getCurrentThreadCpuTime();
         long startBytes = THREADS.getCurrentThreadAllocatedBytes();

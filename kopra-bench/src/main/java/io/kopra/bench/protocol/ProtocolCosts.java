@@ -1,13 +1,10 @@
 package io.kopra.bench.protocol;
 
-import io.kopra.mail.Actions;
 import com.google.protobuf.ByteString;
-import io.kopra.api.proto.CommitRequest;
-import java.util.stream.IntStream;
 import io.kopra.api.Key;
-import java.util.List;
-import io.kopra.mail.proto.Mail;
 import io.kopra.api.Mutations;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
@@ -15,11 +12,13 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
-import java.util.function.Supplier;
-import io.kopra.api.TransactionId;
 import io.kopra.api.proto.Writes;
-
+import io.kopra.mail.Actions;
+import io.kopra.mail.proto.Mail;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Runs each kind of request many times on uniformly chosen groups whose home is site 0, and reports its mean cost. */
 public final class ProtocolCosts {
@@ -64,9 +63,14 @@ public final class ProtocolCosts {
 
     /** Sends {@code requestCount} requests of each kind to compile the code, and as many to measure it. */
     public List<Cost> measureCosts(int requestCount) {
-        runRequests(new Operation("load", LEADER_SITE, () -> createPuts("page", PAGE_ROWS, SMALL_VALUE)), IntStream.range(0, groupCount));
-        Query get = Query.newBuilder().setGet(Key.fromElements("page", 0).bytes()).build();
-        Query scan = Query.newBuilder().setScan(Scan.newBuilder().setRange(Key.fromElements("page").getPrefixRange())).build();
+        runRequests(
+                new Operation("load", LEADER_SITE, () -> createPuts("page", PAGE_ROWS, SMALL_VALUE)),
+                IntStream.range(0, groupCount));
+        Query get =
+                Query.newBuilder().setGet(Key.fromElements("page", 0).bytes()).build();
+        Query scan = Query.newBuilder()
+                .setScan(Scan.newBuilder().setRange(Key.fromElements("page").getPrefixRange()))
+                .build();
         List<Operation> operations = List.of(
                 new Operation("get", LEADER_SITE, () -> createRead(get)),
                 new Operation("scan of " + PAGE_ROWS + " rows", LEADER_SITE, () -> createRead(scan)),
@@ -74,11 +78,14 @@ public final class ProtocolCosts {
                 new Operation("put of 1 KiB", LEADER_SITE, () -> createPuts("body", 1, BODY)),
                 new Operation("mail.deliver of 1 KiB", LEADER_SITE, this::createDelivery));
         operations.forEach(operation -> measureCost(operation, requestCount));
-        return operations.stream().map(operation -> measureCost(operation, requestCount)).toList();
+        return operations.stream()
+                .map(operation -> measureCost(operation, requestCount))
+                .toList();
     }
 
     private Cost measureCost(Operation operation, int requestCount) {
-        List<MeteredNode.Meter> meters = cluster.getNodes().stream().map(node -> node.meter).toList();
+        List<MeteredNode.Meter> meters =
+                cluster.getNodes().stream().map(node -> node.meter).toList();
         meters.forEach(MeteredNode.Meter::resetTotals);
         runRequests(operation, random.ints(requestCount, 0, groupCount));
         return new Cost(
@@ -94,7 +101,12 @@ public final class ProtocolCosts {
     private void runRequests(Operation operation, IntStream groups) {
         int sentCount = 0;
         for (int group : groups.toArray()) {
-            Request request = operation.requests().get().setGroupId("user/" + group).setRequestId(++sentCount).build();
+            Request request = operation
+                    .requests()
+                    .get()
+                    .setGroupId("user/" + group)
+                    .setRequestId(++sentCount)
+                    .build();
             pendingCount++;
             cluster.submitRequest(operation.site(), request, this::checkResponse);
             if (sentCount % (request.hasRead() ? READS_PER_MILLISECOND : WRITES_PER_MILLISECOND) == 0) {
@@ -103,7 +115,8 @@ public final class ProtocolCosts {
         }
         cluster.advanceTime(DRAIN_MILLIS);
         if (pendingCount != 0) {
-            throw new IllegalStateException("%d requests of '%s' have no response".formatted(pendingCount, operation.name()));
+            throw new IllegalStateException(
+                    "%d requests of '%s' have no response".formatted(pendingCount, operation.name()));
         }
     }
 

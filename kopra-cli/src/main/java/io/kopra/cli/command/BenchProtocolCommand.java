@@ -1,19 +1,20 @@
 package io.kopra.cli.command;
 
+import io.kopra.bench.protocol.ProtocolCosts;
+import io.kopra.bench.protocol.ProtocolCosts.Cost;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
+import io.kopra.cli.framework.Terminal;
+import io.kopra.cli.framework.Text;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.kopra.bench.protocol.ProtocolCosts;
-import io.kopra.cli.framework.Terminal;
-import io.kopra.cli.framework.Text;
-
-import io.kopra.bench.protocol.ProtocolCosts.Cost;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "bench-protocol", description = "Count what each operation costs in the protocol alone, with no cluster.")
+@Command(
+        name = "bench-protocol",
+        description = "Count what each operation costs in the protocol alone, with no cluster.")
 public final class BenchProtocolCommand implements KopraCommand {
     private static final List<String> HEADER =
             List.of("Operation", "CPU us", "Leader bytes", "Follower bytes", "Hand-offs", "Messages", "WAL records");
@@ -32,7 +33,9 @@ public final class BenchProtocolCommand implements KopraCommand {
         List<Cost> costs = new ProtocolCosts(groupCount).measureCosts(requestCount);
         return CommandResult.createSuccess(
                 Map.of("costs", costs),
-                Text.formatTable(HEADER, costs.stream().map(BenchProtocolCommand::formatCost).toList()));
+                Text.formatTable(
+                        HEADER,
+                        costs.stream().map(BenchProtocolCommand::formatCost).toList()));
     }
 
     private static List<?> formatCost(Cost cost) {

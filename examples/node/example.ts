@@ -39,8 +39,10 @@ function generateTransactionId(): Buffer {
 }
 
 function executeRequest(client: KopraClient, request: Request): Promise<Response | Error> {
+  // A second clock lets the node serve current reads without asking other sites.
+  const sentNanos = String(process.hrtime.bigint());
   return new Promise((complete) =>
-    client.Execute(request, { deadline: Date.now() + CALL_TIMEOUT_MILLIS }, (error, response) => complete(error ?? response!)),
+    client.Execute({ ...request, sentNanos }, { deadline: Date.now() + CALL_TIMEOUT_MILLIS }, (error, response) => complete(error ?? response!)),
   );
 }
 

@@ -36,6 +36,8 @@ def generate_transaction_id() -> bytes:
 def execute_request(stub: KopraStub, request: api.Request) -> api.Response:
     """Resends `request` until it succeeds or is finally refused. A commit keeps its id, so it applies at most once."""
     for _ in range(MAX_ATTEMPTS):
+        # A second clock lets the node serve current reads without asking other sites.
+        request.sent_nanos = time.monotonic_ns()
         try:
             response: api.Response = stub.Execute(request, timeout=CALL_TIMEOUT_SECONDS)
             if not response.HasField("error") or response.error.code in FINAL_CODES:

@@ -20,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * A group, as its voters report it. The placement is that of the replica with the highest commit position.
  *
  * @param leaderSite null if no voter that answers leads the group; the next write elects one
- * @param position the highest commit position
+ * @param position the highest commit position among the voters that answer
+ * @param hasMajority false if the group may be at a later position, with another placement and leader
+ * @param isKnownEmpty a majority of working voters has accepted no entry, so nothing was committed
  * @param problems why requests are slow or refused, if they are
  */
 public record GroupDescription(
         String groupId,
         int shard,
         long position,
+        boolean hasMajority,
+        boolean isKnownEmpty,
         String homeSite,
         List<String> fullSites,
         List<String> readerSites,
@@ -69,7 +73,14 @@ public record GroupDescription(
                         "UNAVAILABLE",
                         "No voter of the group answered. " + results.getFirst().failure()));
         List<String> problems = new ArrayList<>();
-        if (statuses.size() <= voters.size() / 2) {
+        boolean hasMajority = statuses.size() > voters.size() / 2;
+        // A voter that is still copying the shard answers too, with an empty log and a problem.
+        boolean isKnownEmpty = statuses.stream().allMatch(status -> status.getLastPosition() == 0)
+                && statuses.stream()
+                                .filter(status -> status.getProblemsCount() == 0)
+                                .count()
+                        > voters.size() / 2;
+        if (!hasMajority) {
             problems.add("Only %d of %d voters answer, which is no majority".formatted(statuses.size(), voters.size()));
         }
         List<Replica> replicas = new ArrayList<>();
@@ -95,6 +106,8 @@ public record GroupDescription(
                 request.getGroupId(),
                 shard,
                 latest.getCommitPosition(),
+                hasMajority,
+                isKnownEmpty,
                 latest.getHomeSite(),
                 latest.getFullSitesList(),
                 latest.getReaderSitesList(),

@@ -48,19 +48,33 @@ final class GroupDescribeCommand implements KopraCommand {
         }
     }
 
+    private static String formatPosition(GroupDescription group) {
+        if (group.position() == 0 && !group.isKnownEmpty()) {
+            return "unknown";
+        }
+        return group.position() + (group.hasMajority() ? "" : " or later");
+    }
+
+    private static String formatPlacement(GroupDescription group) {
+        if (group.position() == 0) {
+            return group.isKnownEmpty()
+                    ? "Nothing has been committed to it."
+                    : "The voters that answer cannot tell whether anything has been committed to it.";
+        }
+        String absentLeader = group.hasMajority() ? "none until the next write" : "unknown";
+        return "Home: %s   Leader: %s   Full replicas: %s   Readers: %s"
+                .formatted(
+                        group.homeSite(),
+                        Objects.requireNonNullElse(group.leaderSite(), absentLeader),
+                        String.join(",", group.fullSites()),
+                        String.join(",", group.readerSites()));
+    }
+
     private static String formatDescription(GroupDescription group) {
         List<String> lines = new ArrayList<>();
-        lines.add("Group %s, shard %d, position %d"
-                .formatted(Text.escapeText(group.groupId()), group.shard(), group.position()));
-        lines.add(
-                group.position() == 0
-                        ? "Nothing has been committed to it."
-                        : "Home: %s   Leader: %s   Full replicas: %s   Readers: %s"
-                                .formatted(
-                                        group.homeSite(),
-                                                Objects.requireNonNullElse(
-                                                        group.leaderSite(), "none until the next write"),
-                                        String.join(",", group.fullSites()), String.join(",", group.readerSites())));
+        lines.add("Group %s, shard %d, position %s"
+                .formatted(Text.escapeText(group.groupId()), group.shard(), formatPosition(group)));
+        lines.add(formatPlacement(group));
         lines.add("");
         lines.add(Text.formatTable(
                 List.of("SITE", "NODE", "ROLE", "COMMITTED", "ACCEPTED", "STABLE", "WAITING", "OUTBOX", "CHECKSUM"),

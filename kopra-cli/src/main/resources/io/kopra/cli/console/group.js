@@ -37,13 +37,16 @@ export async function refreshGroup() {
 function createDetails(group) {
   const problems = group.problems.map((problem) => createElement("p", "problem", problem));
   if (group.position === 0) {
-    return [createElement("p", "note", "Nothing has been committed to this group."), ...problems];
+    const text = group.is_known_empty
+      ? "Nothing has been committed to this group."
+      : "The voters that answer cannot tell whether anything has been committed to this group.";
+    return [createElement("p", "", text), ...problems];
   }
   const facts = [
-    ["Position", formatNumber(group.position)],
+    ["Position", formatNumber(group.position) + (group.has_majority ? "" : " or later")],
     ["Shard", String(group.shard)],
     ["Home", group.home_site],
-    ["Leader", group.leader_site ?? "none until the next write"],
+    ["Leader", group.leader_site ?? (group.has_majority ? "none until the next write" : "unknown")],
     ["Full replicas", group.full_sites.join(", ")],
     ["Readers", group.reader_sites.join(", ")],
   ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value)));

@@ -20,8 +20,8 @@
  *   history: Sample[]}} State
  * @typedef {{site: string, node: string, role: string, commit_position: number | null, last_position: number | null,
  *   stable_position: number | null, waiting_request_count: number, outbox_message_count: number}} Replica
- * @typedef {{group_id: string, shard: number, position: number, home_site: string, full_sites: string[],
- *   reader_sites: string[], leader_site: string | null, problems: string[], replicas: Replica[]}} Group
+ * @typedef {{group_id: string, shard: number, position: number, has_majority: boolean, is_known_empty: boolean,
+ *   home_site: string, full_sites: string[], reader_sites: string[], leader_site: string | null, problems: string[], replicas: Replica[]}} Group
  */
 
 const REQUEST_TIMEOUT_MS = 10_000;

@@ -13,8 +13,8 @@ public record NodeSettings(String nodeName, String address, Timing timing, Capac
         /** The leader, and each full replica that reads the group often. */
         ADAPTIVE,
         /**
-         * None: every current read asks a majority, at the cost of a round trip. For virtual machines whose
-         * clocks stop during a pause (journal/coordinator.md).
+         * None: every current read asks a majority, at the cost of a round trip. For clients whose clocks can stop
+         * together with their node's (journal/two-clocks.md).
          */
         QUORUM
     }

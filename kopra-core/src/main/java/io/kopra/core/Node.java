@@ -18,7 +18,6 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.membership.startup.JoinRequester;
-import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -30,6 +29,7 @@ import io.kopra.core.replica.Recovery;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Authorities;
 import io.kopra.core.transaction.Evaluator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -53,7 +53,7 @@ public final class Node {
 
     private final JoinRequester joinRequester;
 
-    /** Null while the node is empty. */
+    /** Null while the node is empty, and once its disk is verified. */
     private @Nullable StartupCheck startupCheck;
 
     private @Nullable RunningNode running;
@@ -69,14 +69,14 @@ public final class Node {
         RecoveredState state = Recovery.recoverState(environment.storage());
         recovered = state;
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
-        joinRequester = new JoinRequester(runtime, this::becomeMember);
+        joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(shardMap, member, true));
         NodeRecord nodeRecord = state.nodeRecord();
         if (nodeRecord != null) {
             if (!nodeRecord.getNodeName().equals(settings.nodeName())) {
                 throw new IllegalStateException("The data directory belongs to node %s of cluster %s, not to node %s"
                         .formatted(nodeRecord.getNodeName(), nodeRecord.getClusterId(), settings.nodeName()));
             }
-            startCheck(nodeRecord, Objects.requireNonNull(state.shardMap()));
+            startCheck(nodeRecord, Objects.requireNonNull(state.shardMap()), false);
         }
     }
 
@@ -96,12 +96,12 @@ public final class Node {
         if (member == null || shardMap.getVersion() != 1) {
             throw new IllegalStateException("The shard map must have version 1 and a node named " + nodeName);
         }
-        becomeMember(shardMap, member);
+        // A wiped node may be given the first map a second time, so its member id may have voted.
+        becomeMember(shardMap, member, false);
         batches.runAfterSync(onDurable);
     }
 
-    /** Even a new member is checked, in case it is a wiped node that was given the first map a second time. */
-    private void becomeMember(ShardMap shardMap, Member member) {
+    private void becomeMember(ShardMap shardMap, Member member, boolean isNewMember) {
         NodeRecord nodeRecord = NodeRecord.newBuilder()
                 .setClusterId(shardMap.getClusterId())
                 .setNodeName(member.getNodeName())
@@ -111,31 +111,26 @@ public final class Node {
                 .build();
         batches.saveShardMap(shardMap);
         batches.saveNodeRecord(nodeRecord);
-        startCheck(nodeRecord, shardMap);
+        startCheck(nodeRecord, shardMap, isNewMember);
     }
 
-    private void startCheck(NodeRecord nodeRecord, ShardMap shardMap) {
-        startupCheck =
-                new StartupCheck(runtime, nodeRecord, shardMap, batches.getSyncedSequence(), this::startIncarnation);
+    private void startCheck(NodeRecord nodeRecord, ShardMap shardMap, boolean isNewMember) {
+        startupCheck = new StartupCheck(
+                runtime, nodeRecord, shardMap, Objects.requireNonNull(recovered), isNewMember, this::startIncarnation);
     }
 
     /** Makes the next incarnation durable, and only then takes part in the protocol. */
     private void startIncarnation() {
         StartupCheck check = Objects.requireNonNull(startupCheck);
         RecoveredState state = Objects.requireNonNull(recovered);
-        NodeRecord previous = check.getNodeRecord();
-        NodeRecord nodeRecord = Runs.startRun(previous, state.lastSequence(), runtime)
-                .setMaxLeaseNanos(Math.max(
-                        previous.getMaxLeaseNanos(), runtime.intervals().leaseNanos()))
-                .build();
+        NodeRecord nodeRecord = check.createNextRecord();
         if (!Objects.equals(check.getShardMap(), state.shardMap())) {
             batches.saveShardMap(check.getShardMap());
         }
         batches.saveNodeRecord(nodeRecord);
         batches.runAfterSync(() -> {
-            running = new RunningNode(runtime, batches, nodeRecord, check.getShardMap(), state, evaluator);
+            running = new RunningNode(runtime, batches, nodeRecord, check, state, evaluator);
             recovered = null;
-            check.getConfirmedRecords().forEach(running.getRollbackGuard()::confirmProgress);
         });
     }
 
@@ -145,6 +140,9 @@ public final class Node {
         }
         if (running != null) {
             running.receiveFrame(frame);
+            if (startupCheck != null) {
+                startupCheck.observeFrame(frame, running.getShardMap());
+            }
         } else if (startupCheck != null) {
             startupCheck.receiveFrame(frame);
         } else {
@@ -179,7 +177,7 @@ public final class Node {
      * {@code onFinished} when its leases have ended, so that no commit waits for them, or when no majority would remain.
      */
     public void resignLeadership(Runnable onFinished) {
-        if (running == null) {
+        if (running == null || !running.isDiskVerified()) {
             onFinished.run();
         } else {
             running.resignLeadership(onFinished);
@@ -192,6 +190,10 @@ public final class Node {
         long dueNanos = Long.MAX_VALUE;
         if (running != null) {
             dueNanos = running.finishIteration();
+            if (startupCheck != null && running.isDiskVerified()) {
+                startupCheck.stopQueries();
+                startupCheck = null;
+            }
         } else if (batches.getDueNanos() != Long.MAX_VALUE) {
             batches.submitBatch(0);
         }
@@ -214,11 +216,11 @@ public final class Node {
         if (shardMap != null) {
             status.setClusterId(shardMap.getClusterId()).setShardMapVersion(shardMap.getVersion());
         }
-        if (running != null) {
+        if (running != null && running.isDiskVerified()) {
             new Inspector(running.getRoles()).fillStatus(status);
         } else if (startupCheck != null) {
-            status.setMemberId(startupCheck.getNodeRecord().getMemberId())
-                    .setWaitingReason(startupCheck.describeWait());
+            status.setMemberId(startupCheck.getMemberId())
+                    .setWaitingReason(running == null ? startupCheck.describeWait() : running.describeWait());
         } else {
             status.setWaitingReason(joinRequester.describeWait());
         }
@@ -226,7 +228,7 @@ public final class Node {
     }
 
     private NodeState getState() {
-        if (running != null) {
+        if (running != null && running.isDiskVerified()) {
             return NodeState.RUNNING;
         }
         return startupCheck == null ? NodeState.EMPTY : NodeState.STARTING;
@@ -248,14 +250,27 @@ public final class Node {
      * KopraException} if the node is not running.
      */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
-        if (running == null && startupCheck != null) {
-            startupCheck.skipLostMembers(change.getDeclareLost().getMemberIdsList());
+        if (startupCheck != null) {
+            startupCheck.skipMembers(change.getDeclareLost().getMemberIdsList());
         }
-        getRunningNode().getMembership().changeMembership(change, onFinished);
+        if (!change.getForceStart()) {
+            getRunningNode().getMembership().changeMembership(change, onFinished);
+            return;
+        }
+        if (startupCheck != null) {
+            startupCheck.forceStart();
+            startupCheck.skipMembers(running == null ? List.of() : running.listAwaitedMemberIds());
+        }
+        onFinished.accept(
+                startupCheck == null && running == null
+                        ? KopraException.createError(
+                                ErrorCode.INVALID_REQUEST,
+                                "Node %s is empty".formatted(runtime.settings().nodeName()))
+                        : null);
     }
 
     private RunningNode getRunningNode() {
-        if (running == null) {
+        if (running == null || !running.isDiskVerified()) {
             throw new KopraException(
                     startupCheck != null && startupCheck.lacksMajority()
                             ? ErrorCode.NO_MAJORITY

@@ -11,8 +11,10 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.membership.Membership;
+import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
+import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
@@ -27,6 +29,7 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,48 +42,110 @@ final class RunningNode implements Membership.Host {
     private final Roles roles;
     private final RollbackGuard rollbackGuard;
     private final Membership membership;
+    private final NodeRecord nodeRecord;
     private final long runId;
+
+    /** Null once the disk is verified. Until then this node exchanges only handshakes, heartbeats and copies. */
+    private @Nullable Resync resync;
 
     /** {@code nodeRecord} is durable, and has the incarnation of this process. */
     RunningNode(
             NodeRuntime runtime,
             BatchWriter batches,
             NodeRecord nodeRecord,
-            ShardMap shardMap,
+            StartupCheck check,
             RecoveredState recovered,
             Evaluator evaluator) {
-        topology = new Topology(shardMap, nodeRecord.getMemberId(), nodeRecord.getSite(), runtime.getNowNanos());
+        this.nodeRecord = nodeRecord;
+        topology = new Topology(
+                check.getShardMap(), nodeRecord.getMemberId(), nodeRecord.getSite(), runtime.getNowNanos());
         int incarnation = nodeRecord.getIncarnation();
-        Messenger messenger = new Messenger(runtime, topology, this::createFrame);
-        FailureDetector detector = new FailureDetector(runtime, topology, messenger, batches::isStalled, incarnation);
+        Messenger messenger = new Messenger(runtime, topology, this::createFrame, batches::getSyncedVoteSequence);
+        FailureDetector detector = new FailureDetector(
+                runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
         ReplicaCache replicas = new ReplicaCache(runtime, topology, batches, recovered);
         context = new NodeContext(runtime, topology, detector, messenger, batches, replicas, incarnation);
         clocks = new ClusterClocks(runtime, topology, messenger, incarnation);
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
-        // The first incarnation of a member has granted nothing.
+        // The first incarnation of a member has granted nothing, unless its disk has lost an earlier one.
+        boolean isFirstRun = incarnation == 1 && !nodeRecord.hasResyncBaseline();
         roles = new Roles(
-                context,
-                clocks,
-                recovered,
-                peerRecords,
-                incarnation == 1 ? 0 : nodeRecord.getMaxLeaseNanos(),
-                evaluator);
+                context, clocks, recovered, peerRecords, isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(), evaluator);
         runId = nodeRecord.getRunsList().getLast().getRunId();
         rollbackGuard = new RollbackGuard(context, nodeRecord, peerRecords);
         membership = new Membership(context, clocks, this, roles.changeLog, recovered, nodeRecord.getMaxLeaseNanos());
-        runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), () -> {
+        check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
+        runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
+        if (nodeRecord.hasResyncBaseline()) {
+            topology.setDiskVerified(false);
+            resync = membership.startResync(nodeRecord, check::isExempt);
+            runtime.timers().scheduleAfter(0, this::runTick);
+        } else {
+            batches.startDiskProof(runId);
+            membership.startVoting();
+        }
+    }
+
+    private void runTick() {
+        if (topology.isDiskVerified()) {
             roles.runTick();
-            membership.runTick();
-            peerRecords.saveChanges();
-        });
+        } else {
+            context.detector().runTick();
+            roles.changeLog.settleAccepts();
+        }
+        membership.runTick();
+        peerRecords.saveChanges();
+    }
+
+    boolean isDiskVerified() {
+        return topology.isDiskVerified();
+    }
+
+    /** Returns the members whose silence holds up the resync. */
+    List<Integer> listAwaitedMemberIds() {
+        return resync == null ? List.of() : resync.listSilentSourceIds();
+    }
+
+    String describeWait() {
+        List<String> silentNames = listAwaitedMemberIds().stream()
+                .map(memberId ->
+                        Objects.requireNonNull(topology.findMember(memberId)).getNodeName())
+                .toList();
+        return "It has no proof that its disk is current, and fetches its peers' votes in %d shards%s"
+                .formatted(
+                        resync == null ? 0 : resync.getUnfinishedShardCount(),
+                        silentNames.isEmpty() ? "" : ". It has no answer from " + silentNames);
+    }
+
+    /** Starts to vote once what the resync has fetched is durable, and is listed to the readers that may lack it. */
+    private void finishResyncIfComplete() {
+        if (resync == null || !resync.isFinished()) {
+            return;
+        }
+        resync = null;
+        context.batches()
+                .runAfterSync(() -> context.runtime().timers().scheduleAfter(0, () -> {
+                    topology.setDiskVerified(true);
+                    membership.startVoting();
+                    startProofOnceListed(context.batches().getSyncedSequence());
+                    runTick();
+                }));
+    }
+
+    /** A restart loses the change lists of copied groups until they are stored, and must then repeat the resync. */
+    private void startProofOnceListed(long listedSequence) {
+        if (roles.changeLog.isSettledThrough(listedSequence)) {
+            peerRecords.deleteResyncBaseline();
+            context.batches().runAfterSync(() -> context.batches().startDiskProof(runId));
+        } else {
+            context.runtime()
+                    .timers()
+                    .scheduleAfter(context.getIntervals().getTickNanos(), () -> startProofOnceListed(listedSequence));
+        }
     }
 
     Roles getRoles() {
         return roles;
-    }
-
-    RollbackGuard getRollbackGuard() {
-        return rollbackGuard;
     }
 
     Membership getMembership() {
@@ -162,7 +227,12 @@ final class RunningNode implements Membership.Host {
             receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
-            receiveNodeMessage(frame, sender, peer, message);
+            if (topology.isDiskVerified()
+                    || message.hasMembership()
+                    || message.hasHeartbeat()
+                    || message.hasHeartbeatReply()) {
+                receiveNodeMessage(frame, sender, peer, message);
+            }
         }
         submitBatchIfFull();
     }
@@ -170,6 +240,8 @@ final class RunningNode implements Membership.Host {
     private void receiveHandshake(Frame frame, Handshake handshake) {
         if (handshake.hasAdmissionRequest()) {
             membership.handleAdmissionRequest(handshake.getAdmissionRequest());
+        } else if (handshake.hasEpochRequest()) {
+            membership.handleEpochRequest(handshake.getEpochRequest());
         } else {
             rollbackGuard.handleHandshake(frame, handshake);
         }
@@ -229,9 +301,9 @@ final class RunningNode implements Membership.Host {
     /** Switches to a newer map. Messages made under the old one leave first, with its version. */
     @Override
     public void adoptShardMap(ShardMap shardMap) {
-        String removal = Runs.findRemoval(shardMap, topology.getMemberId());
-        if (removal != null) {
-            context.runtime().environment().dataLossHandler().accept(removal);
+        String loss = Runs.findLossInMap(nodeRecord, getShardMap(), shardMap, membership.getCopiedJoinEpochs());
+        if (loss != null) {
+            context.runtime().environment().dataLossHandler().accept(loss);
             return;
         }
         runLocalWork();
@@ -247,6 +319,7 @@ final class RunningNode implements Membership.Host {
 
     /** Returns when the next frame or batch is due. */
     long finishIteration() {
+        finishResyncIfComplete();
         runLocalWork();
         submitBatchIfDue();
         return Math.min(

@@ -154,6 +154,7 @@ final class NodeInstance {
                 SystemClock.INSTANCE,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 storage,
+                MappedDiskProof.openProof(resources.getDataDirectory().getPath()),
                 network,
                 loop.getWorkers(),
                 this::reportDataLoss);

@@ -10,6 +10,7 @@ import io.kopra.core.NodeSettings;
 import io.kopra.core.clock.SenderClock;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.environment.HeapDiskProof;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.proto.Call;
@@ -70,8 +71,8 @@ final class MeteredNode implements Workers {
                 NodeSettings.Timing.DEFAULT,
                 NodeSettings.Capacity.computeForHeap(HEAP_BYTES),
                 NodeSettings.ReadPolicy.ADAPTIVE);
-        Environment environment =
-                new Environment(clock, new SplittableRandom(name.hashCode()), storage, network, this, reason -> {
+        Environment environment = new Environment(
+                clock, new SplittableRandom(name.hashCode()), storage, new HeapDiskProof(), network, this, reason -> {
                     throw new IllegalStateException(reason);
                 });
         node = new Node(settings, environment, procedures);

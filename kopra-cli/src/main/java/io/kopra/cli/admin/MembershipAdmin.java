@@ -142,6 +142,34 @@ public final class MembershipAdmin {
         return admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), change.build(), timeout);
     }
 
+    /** Tells the starting {@code members} to stop waiting for silent peers, and returns once they run. */
+    public View forceStart(List<Member> members) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (Member member : members) {
+            awaitCall(
+                    callNode(member.getAddress(), MembershipChange.newBuilder().setForceStart(true)));
+        }
+        while (true) {
+            View view = fetchView();
+            Member waiting = members.stream()
+                    .filter(member -> !view.isRunning(member))
+                    .findFirst()
+                    .orElse(null);
+            if (waiting == null) {
+                return view;
+            }
+            if (System.nanoTime() > deadlineNanos) {
+                throw new KopraException(
+                        ErrorCode.UNAVAILABLE,
+                        "Node %s has been told to start, but does not run yet. %s"
+                                .formatted(
+                                        waiting.getNodeName(),
+                                        view.getStatus(waiting).getWaitingReason()));
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
     /** Returns once a map of at least {@code minVersion} has every shard at its intended voters. */
     public View awaitSettledMap(long minVersion, Consumer<String> onProgress) throws InterruptedException {
         String lastProgress = "";

@@ -111,13 +111,16 @@ public final class Campaign {
             case KILL -> transientFaults.stopRandomNodes(kind, 1, random);
             case KILL_SITES -> transientFaults.killSites(random);
             case KILL_ALL -> transientFaults.stopRandomNodes(kind, Integer.MAX_VALUE, random);
+            case REBOOT ->
+                transientFaults.stopRandomNodes(
+                        kind, random.nextBoolean() ? random.nextInt(1, 4) : Integer.MAX_VALUE, random);
             case KILL_LEADERS -> transientFaults.stopLeaders(kind, 2, random);
             case PAUSE -> transientFaults.stopRandomNodes(kind, random.nextInt(1, 3), random);
             case PAUSE_LEADER -> transientFaults.stopLeaders(kind, 1, random);
             case ISOLATE_LEADER -> transientFaults.isolateLeader(random);
             case PARTITION, PARTIAL_PARTITION, ONE_WAY_PARTITION, FLAPPING_PARTITION ->
                 transientFaults.partitionSites(kind, random);
-            case WIPE_DISK, ROLL_BACK_DISK, MEMBERSHIP_CHANGE ->
+            case WIPE_DISK, ROLL_BACK_DISK, DAMAGE_LAST_FRAME, MEMBERSHIP_CHANGE ->
                 throw new IllegalArgumentException(kind + " is not transient");
         }
     }

@@ -10,6 +10,8 @@ enum FaultKind {
     /** SIGKILL of every node of one site or more. */
     KILL_SITES,
     KILL_ALL,
+    /** SIGKILL of one node, several or all, which also lose their disk proofs as in a reboot. */
+    REBOOT,
     /** SIGKILL of the leader of a busy group, and then of its successor. */
     KILL_LEADERS,
     /** SIGSTOP of one node or two. */
@@ -29,6 +31,8 @@ enum FaultKind {
     WIPE_DISK,
     /** Replaces a data directory with an earlier copy. */
     ROLL_BACK_DISK,
+    /** Inverts a bit in the last WAL frame of a killed node. */
+    DAMAGE_LAST_FRAME,
     /** Adds, drains or decommissions a node. */
     MEMBERSHIP_CHANGE;
 

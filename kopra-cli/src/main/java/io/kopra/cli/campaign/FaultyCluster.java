@@ -2,6 +2,7 @@ package io.kopra.cli.campaign;
 
 import io.kopra.cli.cluster.LocalCluster;
 import io.kopra.cli.cluster.LocalNode;
+import io.kopra.server.MappedDiskProof;
 import io.kopra.verify.history.Event.Failure;
 import io.kopra.verify.history.Event.Outage;
 import io.kopra.verify.history.Guarantee;
@@ -9,6 +10,7 @@ import io.kopra.verify.history.HistoryFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,6 +73,16 @@ final class FaultyCluster {
         var _ = isPause ? cluster.pauseNodes(getNames(targets)) : cluster.killNodes(getNames(targets));
         stoppedNodes.addAll(targets);
         updateOutages();
+    }
+
+    /** Erases what killed nodes keep in their host's volatile memory. */
+    void deleteDiskProofs(List<LocalNode> targets) throws IOException {
+        for (LocalNode node : targets) {
+            Path dataDirectory = cluster.getDataDirectory(node.name());
+            if (Files.exists(dataDirectory)) {
+                MappedDiskProof.deleteProof(dataDirectory);
+            }
+        }
     }
 
     /** Undoes {@link #stopNodes}, and releases the claim. */

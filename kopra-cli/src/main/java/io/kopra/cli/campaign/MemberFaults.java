@@ -6,7 +6,6 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
-import io.kopra.api.proto.PeerStatus;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.cli.cluster.LocalNode;
 import java.io.IOException;
@@ -26,8 +25,7 @@ import java.util.stream.Stream;
  * so no shard loses the data of more than a minority of its voters.
  */
 final class MemberFaults {
-    /** The time for a node's peers to record progress beyond a copy of its disk. */
-    private static final Duration PROGRESS_DELAY = Duration.ofSeconds(2);
+    private static final int MAX_ROLLBACK_MILLIS = 8_000;
 
     private static final int MAX_GAP_MILLIS = 10_000;
 
@@ -37,6 +35,8 @@ final class MemberFaults {
             FaultKind.WIPE_DISK,
             FaultKind.ROLL_BACK_DISK,
             FaultKind.ROLL_BACK_DISK,
+            FaultKind.DAMAGE_LAST_FRAME,
+            FaultKind.DAMAGE_LAST_FRAME,
             FaultKind.MEMBERSHIP_CHANGE);
 
     private final FaultyCluster cluster;
@@ -72,6 +72,8 @@ final class MemberFaults {
                         random);
             } else if (kind == FaultKind.ROLL_BACK_DISK) {
                 rollBackDisk(view, random);
+            } else if (kind == FaultKind.DAMAGE_LAST_FRAME) {
+                damageLastFrame(view, random);
             } else {
                 changeMembership(view, random);
                 if (random.nextBoolean() && log.sleepUnlessEnded(Duration.ofMillis(random.nextInt(MAX_GAP_MILLIS)))) {
@@ -106,7 +108,27 @@ final class MemberFaults {
         cluster.startNodes(nodes, false);
     }
 
-    /** Restores the copy only after every peer has seen past it, since otherwise a rollback may be undetectable. */
+    private void damageLastFrame(View view, RandomGenerator random) throws IOException, InterruptedException {
+        List<LocalNode> nodes = cluster.claimNodes(drawMembers(view, random), 1);
+        if (!nodes.isEmpty()) {
+            cluster.stopNodes(nodes, false);
+            WalDamage.damageLastFrame(getDataDirectory(nodes.getFirst()));
+            restartDamagedNode(FaultKind.DAMAGE_LAST_FRAME, view, nodes.getFirst(), random);
+        }
+    }
+
+    private void restartDamagedNode(FaultKind kind, View view, LocalNode node, RandomGenerator random)
+            throws IOException, InterruptedException {
+        members.allowRemoval(getMember(view, node));
+        boolean isReboot = random.nextBoolean();
+        if (isReboot) {
+            cluster.deleteDiskProofs(List.of(node));
+        }
+        log.recordFault(kind, node.name() + (isReboot ? ", with a reboot" : ""));
+        cluster.startNodes(List.of(node), false);
+    }
+
+    /** Restores the copy at a random time, whichever peers have seen past it or can be reached. */
     private void rollBackDisk(View view, RandomGenerator random) throws IOException, InterruptedException {
         List<LocalNode> nodes = cluster.claimNodes(drawMembers(view, random), 1);
         if (nodes.isEmpty()) {
@@ -122,13 +144,11 @@ final class MemberFaults {
         var _ = log.sleepUnlessEnded(Duration.ofMillis(200));
         copyDirectory(dataDirectory, copyDirectory);
         cluster.startNodes(nodes, isPause);
-        if (awaitProgress(member) && awaitClaim(nodes)) {
+        if (log.sleepUnlessEnded(Duration.ofMillis(random.nextInt(MAX_ROLLBACK_MILLIS))) && awaitClaim(nodes)) {
             cluster.stopNodes(nodes, false);
-            members.expectRemoval(member);
             deleteDirectory(dataDirectory);
             Files.move(copyDirectory, dataDirectory);
-            log.recordFault(FaultKind.ROLL_BACK_DISK, member.getNodeName());
-            cluster.startNodes(nodes, false);
+            restartDamagedNode(FaultKind.ROLL_BACK_DISK, view, nodes.getFirst(), random);
         } else {
             deleteDirectory(copyDirectory);
         }
@@ -182,16 +202,6 @@ final class MemberFaults {
             }
         }
         return false;
-    }
-
-    /** A grant answers a request, which carries the member's progress. Those from before a pause have expired by then. */
-    private boolean awaitProgress(Member member) throws InterruptedException {
-        return log.sleepUnlessEnded(PROGRESS_DELAY.multipliedBy(2))
-                && members.awaitView(view -> view.isRunning(member)
-                                && view.getStatus(member).getPeersList().stream()
-                                        .allMatch(PeerStatus::getHasGrant))
-                        != null
-                && log.sleepUnlessEnded(PROGRESS_DELAY);
     }
 
     private boolean awaitClaim(List<LocalNode> nodes) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package io.kopra.cli.campaign;
 import com.google.common.collect.Sets;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.client.AdminClient;
@@ -24,6 +25,7 @@ final class MemberTracker {
     private final FaultLog log;
     private final Map<Integer, String> intactNamesById = new HashMap<>();
     private final Set<Integer> removedIds = new HashSet<>();
+    private final Set<Integer> damagedIds = new HashSet<>();
     private long newestVersion;
 
     MemberTracker(AdminClient client, FaultLog log) {
@@ -64,11 +66,26 @@ final class MemberTracker {
         intactNamesById.remove(member.getMemberId());
     }
 
-    /** Returns whether every shard is at its voters, and each member that was to leave has left. */
+    /** Announces that the member's disk has lost writes. It leaves the map only if some peer has seen those. */
+    synchronized void allowRemoval(Member member) {
+        damagedIds.add(member.getMemberId());
+        intactNamesById.remove(member.getMemberId());
+    }
+
+    /**
+     * Returns whether every shard is at its voters, and each member that was to leave has left. A damaged member that remains
+     * must hold a grant from every peer, since a peer grants only after it has compared its record with the member's disk.
+     */
     synchronized boolean isSettled(View view) {
         return ShardMaps.isSettled(view.shardMap())
                 && view.shardMap().getMembersList().stream()
-                        .noneMatch(member -> removedIds.contains(member.getMemberId()));
+                        .noneMatch(member -> removedIds.contains(member.getMemberId())
+                                || (damagedIds.contains(member.getMemberId()) && !hasAllGrants(view, member)));
+    }
+
+    private static boolean hasAllGrants(View view, Member member) {
+        return view.isRunning(member)
+                && view.getStatus(member).getPeersList().stream().allMatch(PeerStatus::getHasGrant);
     }
 
     private synchronized boolean tryAdoptView(View view) {
@@ -79,7 +96,9 @@ final class MemberTracker {
         Set<Integer> memberIds = new HashSet<>();
         for (Member member : view.shardMap().getMembersList()) {
             memberIds.add(member.getMemberId());
-            if (view.isRunning(member) && !removedIds.contains(member.getMemberId())) {
+            if (view.isRunning(member)
+                    && !removedIds.contains(member.getMemberId())
+                    && !damagedIds.contains(member.getMemberId())) {
                 intactNamesById.put(member.getMemberId(), member.getNodeName());
             }
         }

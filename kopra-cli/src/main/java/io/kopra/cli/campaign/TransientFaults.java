@@ -81,6 +81,9 @@ final class TransientFaults {
         if (!nodes.isEmpty()) {
             boolean isPause = kind == FaultKind.PAUSE || kind == FaultKind.PAUSE_LEADER;
             cluster.stopNodes(nodes, isPause);
+            if (kind == FaultKind.REBOOT) {
+                cluster.deleteDiskProofs(nodes);
+            }
             log.recordFault(kind, FaultyCluster.getNames(nodes));
             log.holdFault(random);
             cluster.startNodes(nodes, isPause);

@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Drain.class,
             NodeCommand.Decommission.class,
             NodeCommand.Replace.class,
+            NodeCommand.ForceStart.class,
             NodeCommand.Recover.class
         })
 public final class NodeCommand {
@@ -199,6 +200,63 @@ public final class NodeCommand {
                             .setNodeName(nodeName)
                             .setNewNodeName(admin.fetchNewNodeName(view, address))
                             .setNewAddress(address));
+        }
+    }
+
+    @Command(
+            name = "force-start",
+            description = {
+                "Let starting nodes vote without the peers that they wait for. Commits may be lost.",
+                "Without --accept-data-loss it only says what is at risk."
+            })
+    static final class ForceStart implements KopraCommand {
+        @Mixin
+        ConnectionOptions connection = new ConnectionOptions();
+
+        @Parameters(paramLabel = "NODE", arity = "1..*", description = "Nodes whose disks are known to be current.")
+        Set<String> nodeNames = Set.of();
+
+        @Option(names = "--accept-data-loss", description = "Give up any votes that their disks have lost.")
+        boolean acceptsDataLoss;
+
+        @Override
+        public CommandResult runCommand(Terminal terminal) throws Exception {
+            try (AdminClient client = connection.openAdminClient()) {
+                MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
+                View view = admin.fetchView();
+                List<Member> members = nodeNames.stream()
+                        .map(name -> getMemberWithData(view, name))
+                        .filter(member -> !view.isRunning(member))
+                        .toList();
+                if (!acceptsDataLoss && !members.isEmpty()) {
+                    throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(view, members));
+                }
+                return describeNodes(admin.forceStart(members));
+            }
+        }
+
+        private static Member getMemberWithData(View view, String name) {
+            Member member = ShardRecords.findMemberByName(view.shardMap(), name);
+            if (member == null) {
+                throw new CommandException("INVALID_REQUEST", "The cluster has no node named " + name);
+            }
+            if (!view.hasData(member)) {
+                throw new CommandException("INVALID_REQUEST", "Node %s does not answer with its data".formatted(name));
+            }
+            return member;
+        }
+
+        private static String describeRisk(View view, List<Member> members) {
+            String reasons = members.stream()
+                    .map(member -> "- %s: %s"
+                            .formatted(
+                                    member.getNodeName(), view.getStatus(member).getWaitingReason()))
+                    .collect(Collectors.joining("\n"));
+            return """
+                    Nothing was changed. These nodes wait:
+                    %s
+                    If one of their disks is an old copy or has lost synced writes, acknowledged commits may be lost and reads may be stale.
+                    If the disks are current, nothing is lost. To go on, add --accept-data-loss.""".formatted(reasons);
         }
     }
 

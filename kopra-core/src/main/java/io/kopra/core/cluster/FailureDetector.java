@@ -165,7 +165,7 @@ public final class FailureDetector {
 
     public void handleHeartbeat(Peer peer, Heartbeat heartbeat, Frame frame) {
         peer.lastHeartbeat = heartbeat;
-        if (peer.isSuspected) {
+        if (peer.isSuspected || !heartbeat.getIsHealthy()) {
             updateSuspicion(peer, runtime.getNowNanos());
         }
         HeartbeatReply.Builder reply = HeartbeatReply.newBuilder()

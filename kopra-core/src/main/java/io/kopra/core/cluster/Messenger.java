@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class Messenger {
     private final NodeRuntime runtime;
     private final Topology topology;
     private final Supplier<Frame.Builder> headerFactory;
+    private final LongSupplier syncedSequence;
     private final Map<Lane, Map<Integer, Channel>> channels = new EnumMap<>(Lane.class);
     private final List<Channel> queuedChannels = new ArrayList<>();
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
@@ -58,11 +60,19 @@ public final class Messenger {
     private final FramePacer pacer = new FramePacer();
     private long groupMessageCount;
 
-    /** {@code headerFactory} returns a frame with the fields that describe the sender. */
-    public Messenger(NodeRuntime runtime, Topology topology, Supplier<Frame.Builder> headerFactory) {
+    /**
+     * @param headerFactory returns a frame with the fields that describe the sender
+     * @param syncedSequence read when a frame is sent, so that it covers every vote in the frame
+     */
+    public Messenger(
+            NodeRuntime runtime,
+            Topology topology,
+            Supplier<Frame.Builder> headerFactory,
+            LongSupplier syncedSequence) {
         this.runtime = runtime;
         this.topology = topology;
         this.headerFactory = headerFactory;
+        this.syncedSequence = syncedSequence;
         for (Lane lane : Lane.values()) {
             channels.put(lane, new HashMap<>());
         }
@@ -180,6 +190,7 @@ public final class Messenger {
         }
         Peer relay = findRelay(channel.memberId);
         frame.setReceiverMemberId(channel.memberId)
+                .setSyncedSequence(syncedSequence.getAsLong())
                 .setSentNanos(runtime.environment().clock().getLeaseNanos());
         if (relay != null) {
             frame.setRoute(Route.TO_RELAY).setRelayLane(channel.lane.name());

@@ -22,6 +22,7 @@ public final class Topology {
     private final Map<Integer, Member> membersById = new HashMap<>();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private ShardMap shardMap;
+    private boolean isDiskVerified = true;
     /** By shard, or null if this node does not store it. Shards with the same voters share one instance. */
     private @Nullable VoterSet[] voterSets = new VoterSet[0];
 
@@ -70,6 +71,15 @@ public final class Topology {
 
     public int getMemberId() {
         return memberId;
+    }
+
+    /** Returns whether this node's disk is known to lack no vote that matters. Until then it votes in no shard. */
+    public boolean isDiskVerified() {
+        return isDiskVerified;
+    }
+
+    public void setDiskVerified(boolean isDiskVerified) {
+        this.isDiskVerified = isDiskVerified;
     }
 
     /** Returns the site of this node. */
@@ -129,7 +139,7 @@ public final class Topology {
     /** Returns the voters of {@code shard}, or null if this node does not vote there, as while it is joining. */
     public @Nullable VoterSet findVotersIfVoting(int shard) {
         VoterSet voters = voterSets[shard];
-        return voters != null && voters.isVoting(site) ? voters : null;
+        return voters != null && voters.isVoting(site) && isDiskVerified ? voters : null;
     }
 
     /** Returns the distinct voter sets that include this node. */

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 public final class PeerRecords {
     private final BatchWriter batches;
     private final Topology topology;
-    private final NodeRecord identity;
+    private NodeRecord identity;
     private final Map<Integer, PeerRecord.Builder> records = new TreeMap<>();
     private Map<Integer, PeerRecord> durableRecords = new HashMap<>();
     private boolean isChanged;
@@ -92,11 +92,20 @@ public final class PeerRecords {
         }
     }
 
+    /** The record is saved at once, so that no vote for a ballot of the incarnation is durable without it. */
     private void startRecord(PeerRecord.Builder record, Frame frame) {
         record.setIncarnation(frame.getSenderIncarnation())
                 .setRunId(frame.getSenderRunId())
                 .setSyncedSequence(frame.getSyncedSequence());
         isChanged = true;
+        saveChanges();
+    }
+
+    /** Saves this node's record without the baseline of its resync, which is complete. */
+    public void deleteResyncBaseline() {
+        identity = identity.toBuilder().clearResyncBaseline().build();
+        isChanged = true;
+        saveChanges();
     }
 
     public void saveChanges() {

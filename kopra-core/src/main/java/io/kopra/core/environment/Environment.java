@@ -14,6 +14,7 @@ public record Environment(
         Clock clock,
         RandomGenerator random,
         Storage storage,
+        DiskProof diskProof,
         Network network,
         Workers workers,
         Consumer<String> dataLossHandler) {}

@@ -9,6 +9,7 @@ import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.proto.AdmissionRequest;
+import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.runtime.SiteSets;
 import java.util.function.Consumer;
@@ -145,6 +146,11 @@ final class Controller {
 
     void handleReport(int memberId, MemberReport report) {
         monitor.handleReport(memberId, report);
+        needsPlan = true;
+    }
+
+    void handleEpochRequest(EpochRequest request) {
+        monitor.handleEpochRequest(request.getMemberId(), request.getToken());
         needsPlan = true;
     }
 

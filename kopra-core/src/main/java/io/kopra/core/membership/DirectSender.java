@@ -1,15 +1,15 @@
 package io.kopra.core.membership;
 
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.core.proto.PeerRecord;
-import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.List;
 
 /**
  * Sends maps and handshakes to whichever node has an address, in any state of either end.
@@ -22,14 +22,25 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
         sendFrame(address, addHandshake(createFrame(shardMap), handshake));
     }
 
-    /** Answers a query in {@code request} with {@code record}, and with {@code shardMap} if the sender's is older. */
-    public void sendReport(Frame request, ShardMap shardMap, ProgressQuery query, PeerRecord record) {
+    /** Sends {@code handshake} to each member other than {@code ownMemberId} that may be the controller. */
+    public void sendToControllers(ShardMap shardMap, int ownMemberId, Handshake.Builder handshake) {
+        List<Integer> systemMemberIds = ShardRecords.getSystemShard(shardMap).getMemberIdsList();
+        for (Member receiver : shardMap.getMembersList()) {
+            int receiverId = receiver.getMemberId();
+            if (receiverId != ownMemberId
+                    && (systemMemberIds.contains(receiverId) || receiverId == shardMap.getRecoveryMemberId())) {
+                sendHandshake(receiver.getAddress(), shardMap, handshake);
+            }
+        }
+    }
+
+    /** Answers a query in {@code request} with {@code report}, and with {@code shardMap} if the sender's is older. */
+    public void sendReport(Frame request, ShardMap shardMap, ProgressReport.Builder report) {
         Frame.Builder frame = createFrame(shardMap);
         if (request.getShardMapVersion() < shardMap.getVersion()) {
             frame.setShardMap(shardMap);
         }
-        ProgressReport.Builder report =
-                ProgressReport.newBuilder().setQueryId(query.getQueryId()).setRecord(record);
+
         sendFrame(
                 request.getSenderAddress(),
                 addHandshake(frame, Handshake.newBuilder().setProgressReport(report)));

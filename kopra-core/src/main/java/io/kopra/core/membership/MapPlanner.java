@@ -30,6 +30,7 @@ final class MapPlanner {
         MapPlanner planner = new MapPlanner(shardMap, observations);
         planner.finishJoins();
         planner.admitNodes();
+        planner.renewEpochs();
         for (int site = 0; site < shardMap.getSitesCount(); site++) {
             planner.updateAbsences(site);
             planner.moveShards(site, planner.assignRanges(site));
@@ -67,6 +68,17 @@ final class MapPlanner {
                         member.toBuilder()
                                 .setAdmissionToken(token)
                                 .setState(isRetiring ? member.getState() : MemberState.ACTIVE));
+            }
+        }
+    }
+
+    /** Leaders drop the votes of an earlier epoch, among them those that a starting member's disk may have lost. */
+    private void renewEpochs() {
+        for (Member member : editor.listMembers()) {
+            Long token = observations.epochTokens().get(member.getMemberId());
+            if (token != null && token != member.getEpochToken()) {
+                editor.updateMember(member.toBuilder().setEpochToken(token));
+                editor.renewEpochs(member);
             }
         }
     }

@@ -30,6 +30,7 @@ final class MemberMonitor {
         long silentSinceNanos = Long.MAX_VALUE;
 
         long admissionToken;
+        long epochToken;
     }
 
     private final NodeContext context;
@@ -76,6 +77,7 @@ final class MemberMonitor {
                 context.getNowNanos() + LIVE_LEASES * context.getIntervals().leaseNanos();
         view.silentSinceNanos = Long.MAX_VALUE;
         view.admissionToken = 0;
+        view.epochToken = 0;
     }
 
     void handleAdmissionRequest(AdmissionRequest request) {
@@ -84,13 +86,20 @@ final class MemberMonitor {
         view.liveUntilNanos = 0;
     }
 
+    void handleEpochRequest(int memberId, long token) {
+        getView(memberId).epochToken = token;
+    }
+
     Observations collectObservations() {
         long nowNanos = context.getNowNanos();
         long downNanos = DOWN_LEASES * context.getIntervals().leaseNanos();
         Observations observations =
-                new Observations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
+                new Observations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>());
         views.forEach((memberId, view) -> {
             long silentNanos = nowNanos - view.silentSinceNanos;
+            if (view.epochToken != 0) {
+                observations.epochTokens().put(memberId, view.epochToken);
+            }
             if (view.admissionToken != 0) {
                 observations.admissionTokens().put(memberId, view.admissionToken);
             } else if (nowNanos < view.liveUntilNanos) {

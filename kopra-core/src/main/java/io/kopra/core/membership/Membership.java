@@ -11,18 +11,23 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.CopySource;
+import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.copy.ShardCleaner;
 import io.kopra.core.membership.copy.ShardCopier;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.MapNotice;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.replica.RecoveredState;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The membership roles of a running node, and the dispatch of messages, maps and ticks to them. */
@@ -46,6 +51,9 @@ public final class Membership {
     private final CopySource source;
     private final ShardCleaner cleaner;
 
+    /** Null unless this node has yet to verify its disk. */
+    private @Nullable Resync resync;
+
     /** {@code maxLeaseNanos} is the longest lease that this member has ever granted. */
     public Membership(
             NodeContext context,
@@ -56,21 +64,46 @@ public final class Membership {
             long maxLeaseNanos) {
         this.context = context;
         controller = new Controller(context, new MapStore(context, host), this::sendMessage);
-        copier = new ShardCopier(context, clocks, this::sendMessage, changeLog);
+        copier = new ShardCopier(context, clocks, this::sendMessage, changeLog, recovered.copiedJoinEpochs());
         source = new CopySource(context, this::sendMessage, maxLeaseNanos);
         cleaner = new ShardCleaner(context, recovered);
     }
 
+    /** Starts to resync from the baseline in {@code nodeRecord}. The node must not vote until that is finished. */
+    public Resync startResync(NodeRecord nodeRecord, IntPredicate isExempt) {
+        Resync started = new Resync(context, this::sendMessage, copier, nodeRecord, isExempt);
+        resync = started;
+        return started;
+    }
+
+    /** Starts the work that needs a verified disk. */
+    public void startVoting() {
+        resync = null;
+        copier.reviewJoins();
+    }
+
+    public Map<Integer, Long> getCopiedJoinEpochs() {
+        return copier.getCopiedJoinEpochs();
+    }
+
     public void runTick() {
-        controller.runTick();
+        if (resync != null) {
+            resync.requestSummaries();
+        } else {
+            controller.runTick();
+            cleaner.dropReleasedShards();
+        }
         copier.advanceCopies();
         source.expireStreams();
-        cleaner.dropReleasedShards();
     }
 
     /** Called after the node has switched to a new map. {@code previousPeers} may wait for its leases to end. */
     public void handleNewMap(List<Peer> previousPeers) {
-        copier.reviewJoins();
+        if (resync != null) {
+            resync.reviewShards();
+        } else {
+            copier.reviewJoins();
+        }
         cleaner.reviewShards();
         for (Peer peer : previousPeers) {
             sendMessage(
@@ -86,6 +119,13 @@ public final class Membership {
             case MEMBER_REPORT -> controller.handleReport(sender.getMemberId(), message.getMemberReport());
             case COPY_REQUEST -> source.handleRequest(sender, message.getCopyRequest());
             case COPY_REPLY -> copier.handleReply(sender, message.getCopyReply());
+            case SUMMARY_REQUEST -> source.handleSummaryRequest(sender.getMemberId(), message.getSummaryRequest());
+            case RESYNC_SUMMARY -> {
+                if (resync != null) {
+                    resync.handleSummary(sender.getMemberId(), message.getResyncSummary());
+                }
+            }
+            case EPOCH_REQUEST -> controller.handleEpochRequest(message.getEpochRequest());
             case MAP_NOTICE, KIND_NOT_SET -> {}
         }
     }
@@ -94,13 +134,22 @@ public final class Membership {
         controller.handleAdmissionRequest(request);
     }
 
+    /** A starting node uses no relay, so its link to the controller may be down. */
+    public void handleEpochRequest(EpochRequest request) {
+        for (int memberId :
+                ShardRecords.getSystemShard(context.topology().getShardMap()).getMemberIdsList()) {
+            sendMessage(memberId, Lane.CONTROL, MembershipMessage.newBuilder().setEpochRequest(request));
+        }
+        controller.handleEpochRequest(request);
+    }
+
     /** Commits {@code change}, and passes null or the reason why it was not committed to {@code onFinished}. */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
         controller.changeMembership(change, onFinished);
     }
 
     private void answerProbe(int controllerId) {
-        if (!context.batches().isStalled()) {
+        if (resync == null && !context.batches().isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(context.isDiskFull())
                     .putAllCopiedJoinEpochs(copier.getCopiedJoinEpochs());

@@ -11,13 +11,15 @@ import java.util.Set;
  * @param downIds the members that have stopped answering
  * @param deadIds those that have been down for the replacement delay
  * @param admissionTokens the token of the empty node that asks to replace a member
+ * @param epochTokens the token of the starting member that asks for a new epoch
  */
 record Observations(
         Map<Integer, MemberReport> liveReports,
         Set<Integer> downIds,
         Set<Integer> deadIds,
-        Map<Integer, Long> admissionTokens) {
-    static final Observations NONE = new Observations(Map.of(), Set.of(), Set.of(), Map.of());
+        Map<Integer, Long> admissionTokens,
+        Map<Integer, Long> epochTokens) {
+    static final Observations NONE = new Observations(Map.of(), Set.of(), Set.of(), Map.of(), Map.of());
 
     boolean isLive(int memberId) {
         return liveReports.containsKey(memberId);

@@ -45,6 +45,7 @@ final class OperatorChanges {
             case DECLARE_LOST ->
                 changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId);
             case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
+            case FORCE_START -> {}
             case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
         }
         if (isForced) {

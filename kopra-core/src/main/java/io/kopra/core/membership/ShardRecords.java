@@ -5,8 +5,11 @@ import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.runtime.SiteSets;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -80,12 +83,35 @@ public final class ShardRecords {
      * hold the only rows that are left.
      */
     public static IntStream streamCopySourceIds(Shard shard) {
-        IntStream sourceIds = IntStream.range(0, shard.getMemberIdsCount())
+        return shard.getIsRecovering()
+                ? IntStream.concat(streamSourceIds(shard), streamJoinerIds(shard))
+                        .distinct()
+                : streamSourceIds(shard);
+    }
+
+    /** Returns the members that hold every vote of their site. */
+    public static IntStream streamSourceIds(Shard shard) {
+        return IntStream.range(0, shard.getMemberIdsCount())
                 .map(site -> getSourceId(shard, site))
                 .filter(memberId -> memberId != NO_MEMBER);
-        return shard.getIsRecovering()
-                ? IntStream.concat(sourceIds, streamJoinerIds(shard)).distinct()
-                : sourceIds;
+    }
+
+    /** Returns whether the node is joining the shard, and {@code copiedJoinEpoch} is the epoch of that join. */
+    public static boolean hasCopied(Shard shard, NodeRecord node, @Nullable Long copiedJoinEpoch) {
+        return copiedJoinEpoch != null && copiedJoinEpoch == getJoinEpoch(shard, node.getSite(), node.getMemberId());
+    }
+
+    /** Returns the shards in which the node holds its site's votes, or has finished a copy and may have become a voter. */
+    public static BitSet findReliedOnShards(ShardMap shardMap, NodeRecord node, Map<Integer, Long> copiedJoinEpochs) {
+        BitSet shards = new BitSet();
+        for (int index = 0; index < shardMap.getShardsCount(); index++) {
+            Shard shard = shardMap.getShards(index);
+            shards.set(
+                    index,
+                    getSourceId(shard, node.getSite()) == node.getMemberId()
+                            || hasCopied(shard, node, copiedJoinEpochs.get(index)));
+        }
+        return shards;
     }
 
     /** Returns the joining members that a node has been admitted as. */

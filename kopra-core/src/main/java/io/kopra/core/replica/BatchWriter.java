@@ -56,6 +56,9 @@ public final class BatchWriter {
     private long walBytes;
     private long unwrittenBytes;
 
+    /** The incarnation whose syncs go to the disk proof, or 0 while the disk is not verified. */
+    private long provenRunId;
+
     /** Continues after batch {@code lastSequence}. Recovery replayed the WAL from {@code redoSequence}. */
     public BatchWriter(NodeRuntime runtime, long lastSequence, long redoSequence) {
         this.runtime = runtime;
@@ -68,6 +71,18 @@ public final class BatchWriter {
         // Retained entries stay on the heap while their records are in the window, so it also bounds memory.
         NodeSettings.Capacity capacity = runtime.settings().capacity();
         redoWindowBytes = Math.min(capacity.maxRedoBytes(), capacity.maxBufferedBytes());
+    }
+
+    /** Attests every sync from now on. The disk must be verified, or an old one would pass at its next start. */
+    public void startDiskProof(long runId) {
+        provenRunId = runId;
+        updateDiskProof();
+    }
+
+    private void updateDiskProof() {
+        if (provenRunId != 0) {
+            runtime.environment().diskProof().recordSync(provenRunId, syncedSequence);
+        }
     }
 
     public long getOpenSequence() {
@@ -238,6 +253,7 @@ public final class BatchWriter {
             unsyncedSubmitNanos.remove();
             syncedSequence = sequence;
             syncedVoteSequence = hasVotes ? sequence : syncedVoteSequence;
+            updateDiskProof();
             afterSync.forEach(Runnable::run);
         };
         Runnable onWritten = () -> {

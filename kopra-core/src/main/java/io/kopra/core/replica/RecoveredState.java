@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param dirtyReplicas the replicas that are ahead of their stored headers, in order of first change
  * @param unsettledAccepts the accepts that were in the recent change list, in WAL order
  * @param behindCounts by shard, the number of groups that are {@link WorkKind#BEHIND}
+ * @param copiedJoinEpochs by shard, the epoch of the last join whose copy was completed
  */
 public record RecoveredState(
         @Nullable NodeRecord nodeRecord,
@@ -23,6 +24,7 @@ public record RecoveredState(
         long redoSequence,
         Collection<Replica> dirtyReplicas,
         Collection<LoggedAccept> unsettledAccepts,
-        Map<Integer, Long> behindCounts) {
+        Map<Integer, Long> behindCounts,
+        Map<Integer, Long> copiedJoinEpochs) {
     public record LoggedAccept(long sequence, String groupId, Mark logEnd) {}
 }

@@ -66,7 +66,8 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
                     Math.min(recovery.firstSequence, lastSequence + 1),
                     recovery.dirtyReplicas.values(),
                     recovery.unsettledAccepts,
-                    recovery.countBehindGroups(snapshot));
+                    recovery.countBehindGroups(snapshot),
+                    StoreKeys.readShardValues(snapshot, StoreKeys.COPIED_JOIN_EPOCHS));
         }
     }
 

@@ -213,7 +213,7 @@ class MapPlannerTest {
                                     .build()));
         }
         long previousVersion = shardMap.getVersion();
-        shardMap = MapPlanner.planMap(shardMap, new Observations(reports, downIds, deadIds, admissionTokens));
+        shardMap = MapPlanner.planMap(shardMap, new Observations(reports, downIds, deadIds, admissionTokens, Map.of()));
         joinCount += (int) shardMap.getShardsList().stream()
                 .flatMap(shard -> shard.getJoinsList().stream())
                 .filter(join -> join.getEpoch() > previousVersion)

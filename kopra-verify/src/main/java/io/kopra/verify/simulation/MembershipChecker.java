@@ -14,6 +14,7 @@ import io.kopra.core.membership.ShardRecords;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a healthy cluster rebuilds its lost disks, finishes its moves, and deletes what has moved away. */
@@ -53,7 +54,10 @@ final class MembershipChecker {
 
     /** A lost disk during a move can leave the system shard all its data but too few voters. That needs the operator. */
     private void recoverSystemShardIfStuck(ShardMap shardMap) {
-        List<Integer> lostIds = cluster.getMembership().listLostMemberIds(shardMap);
+        List<Integer> lostIds = cluster.getMembership().listLostMemberIds(shardMap).stream()
+                .filter(memberId -> cluster.getMachines().stream()
+                        .noneMatch(machine -> machine.getData().getMemberId() == memberId))
+                .toList();
         MembershipChange change = MembershipChange.newBuilder()
                 .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds))
                 .build();
@@ -84,11 +88,20 @@ final class MembershipChecker {
                 && status.getShardMapVersion() == shardMap.getVersion();
     }
 
+    private List<String> describeWaits() {
+        return cluster.getMachines().stream()
+                .map(Machine::getStatus)
+                .filter(Objects::nonNull)
+                .map(status -> "%s has version %d. %s"
+                        .formatted(status.getNodeName(), status.getShardMapVersion(), status.getWaitingReason()))
+                .toList();
+    }
+
     private @Nullable String findActivity(ShardMap shardMap) {
         for (Member member : shardMap.getMembersList()) {
             Machine machine = cluster.getMachine(member);
             if (!isRunning(machine, shardMap) || machine.getData().getMemberId() != member.getMemberId()) {
-                return machine + " does not run with the latest map";
+                return machine + " does not run with the latest map; " + describeWaits();
             }
             if (member.getState() != MemberState.ACTIVE && member.getState() != MemberState.DRAINING) {
                 return "%s is %s".formatted(machine, member.getState());

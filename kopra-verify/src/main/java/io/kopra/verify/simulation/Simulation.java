@@ -18,6 +18,7 @@ import java.util.TreeMap;
 /** The run of one seed: operations under faults, then progress without a minority, then convergence. */
 final class Simulation {
     private static final int FAULT_PHASE_LEASES = 20;
+    private static final int VERIFICATION_TIMEOUT_LEASES = 20;
 
     /** The phase waits for pins to expire, which takes longer than all other phases together. */
     private static final double IDLE_PHASE_PROBABILITY = 0.02;
@@ -80,6 +81,7 @@ final class Simulation {
         // These requests repair every group, so the other runs leave all that the faults did to the background work.
         if (random.nextBoolean()) {
             observer.onNotice("progress phase");
+            awaitDiskProofs();
             List<Integer> healthySites = new ArrayList<>(settings.topology().listSites());
             healthySites.removeAll(faults.failMinority());
             liveness.checkProgress(workload.getGroupIds(), healthySites, random);
@@ -99,6 +101,22 @@ final class Simulation {
             observer.onNotice("idle phase");
             liveness.checkSnapshotsClosed();
         }
+    }
+
+    /** A rebooted node counts as failed until it has verified its disk, for which it needs more than a majority. */
+    private void awaitDiskProofs() {
+        List<Machine> machines = cluster.getMembership().getLatestMap().getMembersList().stream()
+                .map(cluster::getMachine)
+                .toList();
+        Violation.requireTrue(
+                cluster.getScheduler()
+                        .runUntil(
+                                () -> machines.stream().allMatch(Machine::hasDiskProof),
+                                VERIFICATION_TIMEOUT_LEASES
+                                        * cluster.getSettings().getLeaseNanos()),
+                "progress",
+                "Not every node has verified its disk after %d lease durations",
+                VERIFICATION_TIMEOUT_LEASES);
     }
 
     private void awaitSettledMembers() {

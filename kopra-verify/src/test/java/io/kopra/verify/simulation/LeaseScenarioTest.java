@@ -113,7 +113,7 @@ class LeaseScenarioTest {
     @Test
     void restartedReaderSeesTheWriteThatItMissed() {
         script.makeReader(GROUP_ID, B);
-        Runnable restart = script.getMachine(B).cutPower();
+        Runnable restart = script.getMachine(B).killProcess();
         PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
         script.runFor(ROUND_TRIP_NANOS);
         restart.run();
@@ -129,7 +129,7 @@ class LeaseScenarioTest {
     void restartedGrantorsHonorTheirEarlierGrants() {
         script.makeReader(GROUP_ID, B);
         Runnable heal = script.isolateSites(B);
-        List.of(C, D, E).forEach(site -> script.getMachine(site).cutPower().run());
+        List.of(C, D, E).forEach(site -> script.getMachine(site).killProcess().run());
         script.runFor(ROUND_TRIP_NANOS);
         script.sentMessages.clear();
         commitWhileReadingAt(B);

@@ -153,18 +153,18 @@ class RestartScenarioTest {
         });
     }
 
-    /** Sends position 2 to every voter, and cuts the power of A before its own sync. Returns the restart. */
+    /** Sends position 2 to every voter, and kills A before its own sync. Returns the restart. */
     private Runnable loseLeaderBeforeItsSync() {
         script.sentMessages.clear();
         Runnable resumeSync = script.getHardware(A).hungSync.addHold();
-        // A batch behind an unfinished sync is not even written, so the power loss certainly drops it.
+        // A batch behind an unfinished sync is not even written, so the kill certainly drops it.
         script.submit(A, script.createWrite("other"));
         script.runFor(ROUND_TRIP_NANOS / 10);
         script.submit(A, script.createWrite(GROUP_ID));
         script.runUntil(() -> script.sentMessages.stream()
                 .anyMatch(sent -> sent.receiverSite() == E && sent.message().hasAccept()));
         script.runFor(ROUND_TRIP_NANOS / 10);
-        Runnable restart = script.getMachine(A).cutPower();
+        Runnable restart = script.getMachine(A).killProcess();
         resumeSync.run();
         return restart;
     }

@@ -134,6 +134,14 @@ final class CopyPage {
         return !Ballots.selectHigherMark(logEnd, listedEnd).equals(logEnd);
     }
 
+    /**
+     * Lets a group finish without rows if no listing has them, and get them by an ordinary snapshot. Sources that resync at
+     * the same time make no progress, so a later listing would be no better.
+     */
+    void allowMissingRows() {
+        groups.values().forEach(group -> group.isFallback = true);
+    }
+
     /** Returns the first key after this page, or an empty key if it is the shard's last. */
     ByteString getNextKey() {
         return nextKey;
@@ -263,6 +271,9 @@ final class CopyPage {
             }
             if (replica.getLastPosition() > 0
                     && SiteSets.countSites(heldSites) < context.topology().getSiteCount()) {
+                // Peers compare only batches with records against a restarted disk, and their cursors will name this
+                // one.
+                context.replicas().logRecord(replica, GroupRecord.newBuilder());
                 changeLog.addCopiedGroup(replica, heldSites);
             }
         }
@@ -274,8 +285,10 @@ final class CopyPage {
         for (GroupHeader header : group.headers) {
             replicas.logPromiseIfHigher(replica, ReplicaCodec.getPromisedBallot(header));
         }
-        // This process led the group before it lost the shard, and may have proposed entries that no source holds.
-        if (context.isOwnBallot(replica.getAcceptedBallot())) {
+        // This process led the group before it lost the shard, or a run that the disk has lost did under the same or a
+        // later incarnation. Either may have proposed entries that no source holds.
+        if (replica.getAcceptedBallot().getMemberId() == context.topology().getMemberId()
+                && replica.getAcceptedBallot().getIncarnation() >= context.incarnation()) {
             replicas.logPromiseIfHigher(
                     replica, context.createBallot(replica.getAcceptedBallot().getRound() + 1));
         }

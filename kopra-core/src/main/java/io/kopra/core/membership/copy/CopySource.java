@@ -19,26 +19,24 @@ import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
+import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaImage;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.StoredMessages;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a shard to its joining members. It answers only once its adoption of the shard's epoch is durable, so every
- * vote that it will ever cast in an older epoch is in the answer.
+ * Serves a shard to the members that join or resync it. It answers only once its adoption of the shard's epoch is durable,
+ * so every vote that it will ever cast in an older epoch is in the answer.
  */
 public final class CopySource {
     private static final int MAX_STREAMS = 512;
-    private static final int MAX_WAITING_REQUESTS = 4096;
     private static final int STREAM_TIMEOUT_LEASES = 10;
 
     private record StreamKey(int memberId, int shard) {}
@@ -65,10 +63,8 @@ public final class CopySource {
     private final Membership.Sender sender;
     private final long maxLeaseNanos;
     private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
-    private List<Runnable> waitingRequests = new ArrayList<>();
-
-    /** The store has this map, and a header for each group that existed when the map was adopted. */
-    private long storedMapVersion;
+    private final HeaderCheckpoints checkpoints;
+    private final ResyncSummaries summaries;
 
     private long lastStreamId;
 
@@ -76,16 +72,25 @@ public final class CopySource {
         this.context = context;
         this.sender = sender;
         this.maxLeaseNanos = maxLeaseNanos;
+        checkpoints = new HeaderCheckpoints(context);
+        summaries = new ResyncSummaries(context, sender, checkpoints);
         lastStreamId = (long) context.incarnation() << 40;
     }
 
+    public void handleSummaryRequest(int memberId, ResyncScope scope) {
+        summaries.handleRequest(memberId, scope);
+    }
+
     public void handleRequest(Member joiner, CopyRequest request) {
-        if (!isSourceFor(joiner, request)) {
+        if (!isSourceFor(joiner, request)
+                || checkpoints.deferUnlessStored(
+                        joiner.getMemberId(),
+                        request.getResyncScope(),
+                        getShard(request).getEpoch(),
+                        () -> handleRequest(joiner, request))) {
             return;
         }
-        if (storedMapVersion < getShard(request).getEpoch()) {
-            deferUntilStored(() -> handleRequest(joiner, request));
-        } else if (request.hasListHeaders()) {
+        if (request.hasListHeaders()) {
             listHeaders(joiner, request);
         } else {
             pullGroups(new StreamKey(joiner.getMemberId(), request.getShard()), request);
@@ -94,8 +99,10 @@ public final class CopySource {
 
     private boolean isSourceFor(Member joiner, CopyRequest request) {
         Shard shard = getShard(request);
-        return ShardRecords.getJoinEpoch(shard, joiner.getSite(), joiner.getMemberId()) == request.getJoinEpoch()
-                && shard.getEpoch() >= request.getRecoveryEpoch()
+        boolean isJoinCurrent =
+                ShardRecords.getJoinEpoch(shard, joiner.getSite(), joiner.getMemberId()) == request.getJoinEpoch();
+        return (request.hasResyncScope() || (isJoinCurrent && context.topology().isDiskVerified()))
+                && shard.getEpoch() >= request.getMinEpoch()
                 && ShardRecords.streamCopySourceIds(shard)
                         .anyMatch(memberId -> memberId == context.topology().getMemberId());
     }
@@ -104,22 +111,8 @@ public final class CopySource {
         return context.topology().getShardMap().getShards(request.getShard());
     }
 
-    private void deferUntilStored(Runnable request) {
-        if (waitingRequests.isEmpty()) {
-            long version = context.topology().getShardMap().getVersion();
-            context.replicas().storeAllReplicas(() -> {
-                storedMapVersion = version;
-                List<Runnable> requests = waitingRequests;
-                waitingRequests = new ArrayList<>();
-                requests.forEach(Runnable::run);
-            });
-        }
-        if (waitingRequests.size() < MAX_WAITING_REQUESTS) {
-            waitingRequests.add(request);
-        }
-    }
-
     private void listHeaders(Member joiner, CopyRequest request) {
+        boolean isDiskVerified = context.topology().isDiskVerified();
         context.runtime().queryStore(snapshot -> readHeaders(snapshot, request), page -> {
             if (!isSourceFor(joiner, request)) {
                 return;
@@ -132,7 +125,8 @@ public final class CopySource {
                     isDurable &= context.replicas().isDurable(cached);
                 }
             }
-            CopyReply.Builder reply = createReply(request).setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos));
+            CopyReply.Builder reply = createReply(request)
+                    .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos).setIsDiskVerified(isDiskVerified));
             if (isDurable) {
                 sendReply(joiner.getMemberId(), reply);
             } else {
@@ -150,9 +144,10 @@ public final class CopySource {
                 page.setNextKey(key);
                 return false;
             }
-            page.addHeadersBuilder()
-                    .setGroupId(StoreKeys.parseGroupId(key))
-                    .setHeader(StoredMessages.parseMessage(GroupHeader.parser(), value));
+            GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
+            if (!request.hasResyncScope() || ResyncSummaries.isInScope(header, request.getResyncScope())) {
+                page.addHeadersBuilder().setGroupId(StoreKeys.parseGroupId(key)).setHeader(header);
+            }
             return true;
         });
         return page;

@@ -23,7 +23,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the shards that this node is joining, a bounded number at a time, and records each copy that is complete. */
+/**
+ * Copies the shards that this node is joining, a bounded number at a time, and records each copy that is complete. During
+ * a {@link Resync} it copies the shards of that instead.
+ */
 public final class ShardCopier {
     private static final int MAX_COPIES = 64;
     private static final int MAX_PAGE_GROUPS = 512;
@@ -43,7 +46,7 @@ public final class ShardCopier {
     private final ClusterClocks clocks;
     private final Membership.Sender sender;
     private final ChangeLog changeLog;
-    private final ArrayDeque<Integer> waitingShards = new ArrayDeque<>();
+    private final ArrayDeque<ShardCopy> waitingCopies = new ArrayDeque<>();
     private final Map<Integer, ShardCopy> copies = new TreeMap<>();
     private final Map<Integer, FinishedCopy> finishedCopies = new TreeMap<>();
 
@@ -51,24 +54,20 @@ public final class ShardCopier {
     private final Map<Integer, Long> copiedJoinEpochs = new TreeMap<>();
 
     private final Set<Integer> silentSourceIds = new HashSet<>();
-    private boolean isLoaded;
     private long lastRequestId;
 
-    public ShardCopier(NodeContext context, ClusterClocks clocks, Membership.Sender sender, ChangeLog changeLog) {
+    public ShardCopier(
+            NodeContext context,
+            ClusterClocks clocks,
+            Membership.Sender sender,
+            ChangeLog changeLog,
+            Map<Integer, Long> recoveredJoinEpochs) {
         this.context = context;
         this.clocks = clocks;
         this.sender = sender;
         this.changeLog = changeLog;
         lastRequestId = (long) context.incarnation() << 40;
-        context.batches()
-                .runAfterWrite(() -> context.runtime()
-                        .queryStore(
-                                snapshot -> StoreKeys.readShardValues(snapshot, StoreKeys.COPIED_JOIN_EPOCHS),
-                                epochs -> {
-                                    copiedJoinEpochs.putAll(epochs);
-                                    isLoaded = true;
-                                    reviewJoins();
-                                }));
+        copiedJoinEpochs.putAll(recoveredJoinEpochs);
     }
 
     /** Returns, by shard, the join epochs for which this node may be made a voter. */
@@ -78,9 +77,7 @@ public final class ShardCopier {
 
     /** Cancels the copies that the current map does not call for, and queues the new ones. */
     public void reviewJoins() {
-        if (!isLoaded) {
-            return;
-        }
+
         copies.entrySet().removeIf(copy -> {
             boolean isObsolete = copy.getValue().getJoinEpoch() != getJoinEpoch(copy.getKey());
             if (isObsolete) {
@@ -91,15 +88,31 @@ public final class ShardCopier {
         copies.values().forEach(ShardCopy::reviewEpoch);
         finishedCopies.entrySet().removeIf(copy -> copy.getValue().joinEpoch() != getJoinEpoch(copy.getKey()));
         copiedJoinEpochs.entrySet().removeIf(copy -> copy.getValue() != getJoinEpoch(copy.getKey()));
-        waitingShards.clear();
+        waitingCopies.clear();
         for (int shard = 0; shard < context.topology().getShardMap().getShardsCount(); shard++) {
             if (getJoinEpoch(shard) != 0
                     && !copies.containsKey(shard)
                     && !finishedCopies.containsKey(shard)
                     && !copiedJoinEpochs.containsKey(shard)) {
-                waitingShards.add(shard);
+                waitingCopies.add(new ShardCopy(context, this, shard, getJoinEpoch(shard), null));
             }
         }
+    }
+
+    void queueResync(int shard, Resync resync) {
+        waitingCopies.add(new ShardCopy(context, this, shard, 0, resync));
+        startCopies();
+    }
+
+    /** Ends the shard's copy, whatever its state. */
+    void removeCopy(int shard) {
+        ShardCopy copy = copies.remove(shard);
+        if (copy == null) {
+            waitingCopies.removeIf(waiting -> waiting.getShard() == shard);
+        } else {
+            copy.releasePage();
+        }
+        startCopies();
     }
 
     /** Called once per tick. */
@@ -116,9 +129,9 @@ public final class ShardCopier {
     }
 
     private void startCopies() {
-        while (copies.size() < MAX_COPIES && !waitingShards.isEmpty()) {
-            int shard = waitingShards.remove();
-            ShardCopy copy = new ShardCopy(context, this, shard, getJoinEpoch(shard));
+        while (copies.size() < MAX_COPIES && !waitingCopies.isEmpty()) {
+            ShardCopy copy = waitingCopies.remove();
+            int shard = copy.getShard();
             copies.put(shard, copy);
             context.runtime().timers().scheduleAfter(0, () -> {
                 if (copy.equals(copies.get(shard))) {
@@ -193,7 +206,7 @@ public final class ShardCopier {
 
     boolean isUnreachable(int memberId) {
         Peer peer = context.topology().findPeer(memberId);
-        return context.topology().findMember(memberId) == null || (peer != null && peer.isSuspected());
+        return context.topology().findMember(memberId) == null || (peer != null && peer.isSilent());
     }
 
     long createRequestId() {

@@ -21,7 +21,6 @@ import io.kopra.core.transaction.StoredMessages;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +35,10 @@ final class ShardCopy {
     private final ShardCopier copier;
     private final int shard;
     private final long joinEpoch;
+
+    /** Null in a join. */
+    private final @Nullable Resync resync;
+
     private final Map<Integer, CopyPage.Listing> listingsByMemberId = new TreeMap<>();
 
     /** The sites whose listing has all of their votes. Decided on arrival, because a site's member may change later. */
@@ -64,13 +67,18 @@ final class ShardCopy {
     /** The step that waits for the disk, or for the next tick. */
     private @Nullable Runnable deferredStep;
 
-    ShardCopy(NodeContext context, ShardCopier copier, int shard, long joinEpoch) {
+    ShardCopy(NodeContext context, ShardCopier copier, int shard, long joinEpoch, @Nullable Resync resync) {
         this.context = context;
         this.copier = copier;
         this.shard = shard;
         this.joinEpoch = joinEpoch;
+        this.resync = resync;
         startKey = StoreKeys.createShardKey(shard);
         maxLeaseNanos = context.getIntervals().leaseNanos();
+    }
+
+    int getShard() {
+        return shard;
     }
 
     long getJoinEpoch() {
@@ -115,7 +123,7 @@ final class ShardCopy {
     }
 
     private long getRecoveryEpoch() {
-        return getRecord().getIsRecovering() ? getRecord().getEpoch() : 0;
+        return resync == null && getRecord().getIsRecovering() ? getRecord().getEpoch() : 0;
     }
 
     private void requestListings() {
@@ -123,12 +131,12 @@ final class ShardCopy {
         ListHeaders.Builder list =
                 ListHeaders.newBuilder().setStartKey(startKey).setLimit(copier.getPageGroupCount());
         listUnansweredSources()
-                .forEach(
-                        memberId -> copier.sendRequest(memberId, createRequest().setListHeaders(list)));
+                .forEach(memberId ->
+                        copier.sendRequest(memberId, createRequest(memberId).setListHeaders(list)));
     }
 
     private List<Integer> listUnansweredSources() {
-        return ShardRecords.streamCopySourceIds(getRecord())
+        return (resync == null ? ShardRecords.streamCopySourceIds(getRecord()) : resync.streamSourceIds(shard))
                 .filter(memberId -> !listingsByMemberId.containsKey(memberId)
                         && memberId != context.topology().getMemberId())
                 .boxed()
@@ -141,7 +149,8 @@ final class ShardCopy {
         }
         if (reply.hasHeaderPage() && page == null) {
             boolean isVoter = ShardRecords.getVoterId(getRecord(), source.getSite()) == source.getMemberId();
-            if (recoveryEpoch == 0 || ShardRecords.getSourceId(getRecord(), source.getSite()) == source.getMemberId()) {
+            boolean isSource = ShardRecords.getSourceId(getRecord(), source.getSite()) == source.getMemberId();
+            if (reply.getHeaderPage().getIsDiskVerified() && (recoveryEpoch == 0 || isSource)) {
                 completeSites |= SiteSets.of(source.getSite());
             }
             listingsByMemberId.putIfAbsent(
@@ -158,7 +167,11 @@ final class ShardCopy {
         Shard record = getRecord();
         List<Integer> unansweredIds = listUnansweredSources();
         boolean canGiveUpRows = canGiveUpRows(unansweredIds);
-        if (SiteSets.countSites(completeSites) < ShardRecords.getMajority(record) && !canGiveUpRows) {
+        if (isOverdue && resync != null) {
+            unansweredIds.forEach(copier::recordSilentSource);
+        }
+        boolean needsMajority = !canGiveUpRows && (resync == null || !unansweredIds.isEmpty());
+        if (needsMajority && SiteSets.countSites(completeSites) < ShardRecords.getMajority(record)) {
             return;
         }
         if (isOverdue) {
@@ -166,14 +179,21 @@ final class ShardCopy {
         } else if (!unansweredIds.stream().allMatch(copier::isSilentSource)) {
             return;
         }
-        VoterSet voters = Objects.requireNonNull(context.topology().findVoters(shard));
         List<CopyPage.Listing> listings = listingsByMemberId.values().stream()
-                .sorted(Comparator.comparingInt(listing -> voters.getRoundTripMicros(
-                        context.getSite(), listing.source().getSite())))
+                .sorted(Comparator.comparingInt(listing -> getRoundTripMicros(listing.source())))
                 .toList();
         CopyPage listedPage = new CopyPage(context, shard, listings, canGiveUpRows ? earlierStablePositions : Map.of());
+        if (resync != null) {
+            listedPage.allowMissingRows();
+        }
         page = listedPage;
         listedPage.loadReplicas(() -> continuePage(listedPage));
+    }
+
+    /** A former voter that resyncs has no peers in the shard, and so no measurements. */
+    private int getRoundTripMicros(Member source) {
+        VoterSet voters = context.topology().findVoters(shard);
+        return voters == null ? 0 : voters.getRoundTripMicros(context.getSite(), source.getSite());
     }
 
     /**
@@ -203,10 +223,13 @@ final class ShardCopy {
             releasePage();
             earlierStablePositions = Map.of();
             startKey = current.getNextKey();
-            if (startKey.isEmpty()) {
+            if (!startKey.isEmpty()) {
+                startPage();
+            } else if (resync == null) {
                 copier.finishCopy(shard, joinEpoch, maxLeaseNanos);
             } else {
-                startPage();
+                copier.removeCopy(shard);
+                resync.finishShard(shard);
             }
         }
     }
@@ -215,7 +238,7 @@ final class ShardCopy {
         if (!deferIfBacklogged(() -> requestChunk(request))) {
             pull = request.setMaxBytes(copier.getChunkBytes());
             sentNanos = context.getNowNanos();
-            copier.sendRequest(sourceId, createRequest().setPullGroups(request));
+            copier.sendRequest(sourceId, createRequest(sourceId).setPullGroups(request));
         }
     }
 
@@ -270,12 +293,12 @@ final class ShardCopy {
         return isBacklogged;
     }
 
-    private CopyRequest.Builder createRequest() {
-        return CopyRequest.newBuilder()
-                .setShard(shard)
-                .setJoinEpoch(joinEpoch)
-                .setRecoveryEpoch(recoveryEpoch)
-                .setRequestId(requestId);
+    private CopyRequest.Builder createRequest(int receiverId) {
+        CopyRequest.Builder request = CopyRequest.newBuilder().setShard(shard).setRequestId(requestId);
+        return resync == null
+                ? request.setJoinEpoch(joinEpoch).setMinEpoch(recoveryEpoch)
+                : request.setResyncScope(resync.createScope(shard, receiverId))
+                        .setMinEpoch(getRecord().getEpoch());
     }
 
     private Shard getRecord() {

@@ -9,11 +9,10 @@ import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.ProgressQuery;
+import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.NodeRuntime;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +77,7 @@ public final class JoinRequester {
         for (NodeMessage message : frame.getNodeMessagesList()) {
             Handshake handshake = message.getHandshake();
             if (handshake.hasProgressQuery()) {
-                sender.sendReport(frame, shardMap, handshake.getProgressQuery(), PeerRecord.getDefaultInstance());
+                sender.sendReport(frame, shardMap, ProgressReport.newBuilder().setQuery(handshake.getProgressQuery()));
             } else if (handshake.getProgressReport().getRecord().getIncarnation() > 0) {
                 applyAfterNanos = 0;
             }
@@ -104,15 +103,7 @@ public final class JoinRequester {
         }
         AdmissionRequest.Builder request =
                 AdmissionRequest.newBuilder().setReplacedMemberId(memberId).setToken(token);
-        List<Integer> systemMemberIds = ShardRecords.getSystemShard(shardMap).getMemberIdsList();
-        for (Member receiver : shardMap.getMembersList()) {
-            int receiverId = receiver.getMemberId();
-            if (receiverId != memberId
-                    && (systemMemberIds.contains(receiverId) || receiverId == shardMap.getRecoveryMemberId())) {
-                sender.sendHandshake(
-                        receiver.getAddress(), shardMap, Handshake.newBuilder().setAdmissionRequest(request));
-            }
-        }
+        sender.sendToControllers(shardMap, memberId, Handshake.newBuilder().setAdmissionRequest(request));
     }
 
     private @Nullable Member findOwnMember() {

@@ -8,20 +8,26 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
-import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * Detects a rollback that the start-up check missed because the peer that knew was unreachable. A node ignores a
- * restarted peer, and keeps its record of it, until the peer has confirmed that its disk holds that record's progress.
- * So a rolled-back peer cannot erase the evidence by raising its incarnation or its sequence.
+ * A running node's part in its peers' start-up checks. From the moment that it reports a restarting peer's progress, it
+ * ignores that peer's earlier incarnations, so it counts no vote that the report does not cover. It also ignores the new
+ * incarnation, and keeps its record, until the peer has confirmed that its disk holds that record's progress. So a
+ * rolled-back peer cannot reuse a WAL sequence that this node's cursors have passed.
  */
 public final class RollbackGuard {
+    /** Only a process that is alive after the query of {@code runId} can return {@code nonce}; a delayed frame cannot. */
+    private record Challenge(long runId, long nonce) {}
+
     private final NodeContext context;
     private final NodeRecord nodeRecord;
     private final PeerRecords peerRecords;
     private final DirectSender sender;
+    private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
 
     public RollbackGuard(NodeContext context, NodeRecord nodeRecord, PeerRecords peerRecords) {
         this.context = context;
@@ -30,44 +36,67 @@ public final class RollbackGuard {
         sender = new DirectSender(context.runtime(), nodeRecord.getMemberId());
     }
 
-    /** Tells the peer that this node's disk holds the progress in {@code record}. */
-    public void confirmProgress(int peerId, PeerRecord record) {
-        sendHandshake(peerId, Handshake.newBuilder().setConfirmedProgress(record));
+    /** Tells the peer that this node's disk holds the progress in {@code report}. */
+    public void confirmProgress(int peerId, ProgressReport report) {
+        sendHandshake(peerId, Handshake.newBuilder().setConfirmedProgress(report));
     }
 
     public void handleHandshake(Frame frame, Handshake handshake) {
         switch (handshake.getKindCase()) {
-            case PROGRESS_QUERY -> {
-                ProgressQuery query = handshake.getProgressQuery();
-                sender.sendReport(
-                        frame, context.topology().getShardMap(), query, peerRecords.getRecord(query.getMemberId()));
-            }
-            case PROGRESS_REPORT ->
-                handleReport(frame, handshake.getProgressReport().getRecord());
-            case CONFIRMED_PROGRESS -> peerRecords.recordConfirmedRestart(frame, handshake.getConfirmedProgress());
-            case ADMISSION_REQUEST, KIND_NOT_SET -> {}
+            case PROGRESS_QUERY -> handleQuery(frame, handshake.getProgressQuery());
+            case PROGRESS_REPORT -> handleReport(frame, handshake.getProgressReport());
+            case CONFIRMED_PROGRESS -> handleConfirmation(frame, handshake.getConfirmedProgress());
+            case ADMISSION_REQUEST, EPOCH_REQUEST, KIND_NOT_SET -> {}
         }
     }
 
-    private void handleReport(Frame frame, PeerRecord record) {
-        String loss =
-                Runs.findLoss(nodeRecord, context.batches().getSyncedSequence(), record, frame.getSenderAddress());
+    private void handleQuery(Frame frame, ProgressQuery query) {
+        int memberId = query.getMemberId();
+        Challenge challenge = challengesByMemberId.get(memberId);
+        if (query.getRunId() != 0
+                && query.getRunId() != peerRecords.getRecord(memberId).getRunId()
+                && (challenge == null || challenge.runId() != query.getRunId())) {
+            challengesByMemberId.put(memberId, new Challenge(query.getRunId(), Runs.drawToken(context.runtime())));
+        }
+        sender.sendReport(
+                frame, context.topology().getShardMap(), createReport(memberId).setQuery(query));
+    }
+
+    private void handleReport(Frame frame, ProgressReport report) {
+        String loss = Runs.findLoss(
+                nodeRecord, context.batches().getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         if (loss != null) {
             context.runtime().environment().dataLossHandler().accept(loss);
-        } else if (record.getMemberId() == nodeRecord.getMemberId()) {
-            confirmProgress(frame.getSenderMemberId(), record);
+        } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {
+            confirmProgress(frame.getSenderMemberId(), report);
+        }
+    }
+
+    private void handleConfirmation(Frame frame, ProgressReport confirmed) {
+        Challenge challenge = challengesByMemberId.get(frame.getSenderMemberId());
+        if (challenge == null || challenge.nonce() == confirmed.getNonce()) {
+            challengesByMemberId.remove(frame.getSenderMemberId());
+            peerRecords.recordConfirmedRestart(frame, confirmed.getRecord());
         }
     }
 
     /** Records the progress of a peer, and returns whether its frame counts. If not, asks it for a confirmation. */
     public boolean admitFrame(Frame frame) {
-        if (peerRecords.tryNoteProgress(frame)) {
+        int memberId = frame.getSenderMemberId();
+        if (!challengesByMemberId.containsKey(memberId) && peerRecords.tryNoteProgress(frame)) {
             return true;
         }
-        ProgressReport.Builder report =
-                ProgressReport.newBuilder().setRecord(peerRecords.getRecord(frame.getSenderMemberId()));
-        sendHandshake(frame.getSenderMemberId(), Handshake.newBuilder().setProgressReport(report));
+        sendHandshake(memberId, Handshake.newBuilder().setProgressReport(createReport(memberId)));
         return false;
+    }
+
+    private ProgressReport.Builder createReport(int memberId) {
+        Challenge challenge = challengesByMemberId.get(memberId);
+        return ProgressReport.newBuilder()
+                .setRecord(peerRecords.getRecord(memberId))
+                .setNonce(challenge == null ? 0 : challenge.nonce())
+                .setSenderRunId(nodeRecord.getRunsList().getLast().getRunId())
+                .setIsDiskVerified(context.topology().isDiskVerified());
     }
 
     private void sendHandshake(int memberId, Handshake.Builder handshake) {

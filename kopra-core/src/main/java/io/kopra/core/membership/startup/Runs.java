@@ -1,23 +1,33 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.environment.DiskProof;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.Run;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The history of a member's incarnations, and its comparison with what a peer has seen. */
 public final class Runs {
-    /** A peer that has missed more restarts than this can no longer detect a rollback. */
+    /** A peer that has missed more restarts than this has seen nothing that the disk could lack. */
     private static final int MAX_RUNS = 64;
+
+    /** What a {@link DiskProof} shows of a disk. */
+    enum ProofResult {
+        INTACT,
+        BEHIND,
+        UNKNOWN
+    }
 
     private Runs() {}
 
     /** Returns {@code previous} with the next incarnation, which continues after WAL batch {@code lastSequence}. */
-    public static NodeRecord.Builder startRun(NodeRecord previous, long lastSequence, NodeRuntime runtime) {
+    public static NodeRecord.Builder startRun(NodeRecord previous, long lastSequence, long runId) {
         List<Run> runs = previous.getRunsList();
         return previous.toBuilder()
                 .setIncarnation(previous.getIncarnation() + 1)
@@ -25,7 +35,7 @@ public final class Runs {
                 .addAllRuns(runs.subList(Math.max(0, runs.size() + 1 - MAX_RUNS), runs.size()))
                 .addRuns(Run.newBuilder()
                         .setIncarnation(previous.getIncarnation() + 1)
-                        .setRunId(drawToken(runtime))
+                        .setRunId(runId)
                         .setPreviousSequence(lastSequence));
     }
 
@@ -55,11 +65,51 @@ public final class Runs {
                         .formatted(peerAddress, seen.getIncarnation(), seen.getSyncedSequence(), endSequence);
     }
 
-    /** Returns why the member can no longer use its data under {@code shardMap}, or null if it is still a member. */
-    public static @Nullable String findRemoval(ShardMap shardMap, int memberId) {
-        return ShardRecords.findMemberById(shardMap, memberId) != null
-                ? null
-                : "Member %d was replaced or decommissioned: shard map version %d does not contain it"
-                        .formatted(memberId, shardMap.getVersion());
+    static ProofResult checkProof(NodeRecord own, long lastSequence, long provenRunId, long provenSequence) {
+        List<Long> runIds = own.getRunsList().stream().map(Run::getRunId).toList();
+        if (provenRunId == 0 || runIds.isEmpty()) {
+            return ProofResult.UNKNOWN;
+        }
+        if (provenRunId == runIds.getLast()) {
+            return provenSequence <= lastSequence ? ProofResult.INTACT : ProofResult.BEHIND;
+        }
+        return runIds.contains(provenRunId) || runIds.size() == MAX_RUNS ? ProofResult.UNKNOWN : ProofResult.BEHIND;
+    }
+
+    static PeerRecord findPeerRecord(NodeRecord own, int memberId) {
+        return own.getPeersList().stream()
+                .filter(record -> record.getMemberId() == memberId)
+                .findFirst()
+                .orElse(PeerRecord.getDefaultInstance());
+    }
+
+    /**
+     * Returns why the member cannot go on from map {@code previous} to map {@code next} with its data, or null if it can.
+     * A member gets a shard only after it has reported a durable copy, so a disk without that copy has been rolled back.
+     */
+    public static @Nullable String findLossInMap(
+            NodeRecord own, ShardMap previous, ShardMap next, Map<Integer, Long> copiedJoinEpochs) {
+        int memberId = own.getMemberId();
+        if (ShardRecords.findMemberById(next, memberId) == null) {
+            return "Member %d was replaced or decommissioned: shard map version %d does not contain it"
+                    .formatted(memberId, next.getVersion());
+        }
+        for (int shard = 0; shard < next.getShardsCount(); shard++) {
+            Shard before = previous.getShards(shard);
+            if (hasJoined(own, before, next.getShards(shard))
+                    && !ShardRecords.hasCopied(before, own, copiedJoinEpochs.get(shard))) {
+                return "Shard map version %d shows that member %d has copied shard %d, but this disk lacks that copy"
+                        .formatted(next.getVersion(), memberId, shard);
+            }
+        }
+        return null;
+    }
+
+    private static boolean hasJoined(NodeRecord own, Shard before, Shard after) {
+        int site = own.getSite();
+        int memberId = own.getMemberId();
+        return (ShardRecords.getVoterId(after, site) == memberId && ShardRecords.getVoterId(before, site) != memberId)
+                || (ShardRecords.getSourceId(after, site) == memberId
+                        && ShardRecords.getSourceId(before, site) != memberId);
     }
 }

@@ -1,32 +1,37 @@
 package io.kopra.core.membership.startup;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.environment.DiskProof;
 import io.kopra.core.membership.DirectSender;
 import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
-import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
+import io.kopra.core.proto.ResyncBaseline;
 import io.kopra.core.proto.Route;
-import io.kopra.core.runtime.Intervals;
+import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.runtime.NodeRuntime;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a starting node's disk with what its peers have seen of it, before the node votes or answers. It passes when
- * every peer has answered, or shortly after a majority of each shard has. Starting peers answer too, so a whole cluster
- * can restart at once. Empty peers know nothing, and do not count.
+ * Compares a starting node's disk with what its peers have seen of it, and decides when its next incarnation may begin.
+ *
+ * <p>With a {@link DiskProof} the disk is intact, and a majority with this node is enough. Without one, it may have lost
+ * votes that a leader holds or has yet to receive. Those are fenced first: by every peer, which ignores the earlier
+ * incarnations from its report on, or else by a new epoch. The incarnation then starts with a resync.
  */
 public final class StartupCheck {
     /** Connections are still being opened, and frames are dropped meanwhile, so the first queries repeat quickly. */
@@ -34,37 +39,59 @@ public final class StartupCheck {
 
     private final NodeRuntime runtime;
     private final NodeRecord nodeRecord;
+    private final ShardMap diskShardMap;
+    private final Map<Integer, Long> copiedJoinEpochs;
     private final long lastSequence;
+    private final boolean isDiskProven;
     private final Runnable onPassed;
     private final DirectSender sender;
-    private final long queryId;
+    private final long runId;
     private final long startNanos;
-    private final Map<Integer, PeerRecord> reportsByMemberId = new TreeMap<>();
-    private final Set<String> emptyAddresses = new HashSet<>();
-    private final Set<Integer> lostMemberIds = new HashSet<>();
+    private final PeerReports reports;
     private ShardMap shardMap;
     private Set<Shard> storedShards = Set.of();
-    private long majorityNanos = Long.MAX_VALUE;
+
+    /** The shards in which this node may have lost votes. */
+    private Set<Shard> unprovenShards = Set.of();
+
+    /** The proof shows a loss, and no other site can make up for it. */
+    private boolean hasUnrecoverableLoss;
+
+    private long quorumNanos = Long.MAX_VALUE;
     private int queryCount;
     private boolean isFinished;
+    private boolean isQuerying = true;
 
-    /** {@code lastSequence} is the end of the recovered WAL. */
+    /** {@code isNewMember} means that this process was admitted under the member id, which thus has cast no vote. */
     public StartupCheck(
-            NodeRuntime runtime, NodeRecord nodeRecord, ShardMap shardMap, long lastSequence, Runnable onPassed) {
+            NodeRuntime runtime,
+            NodeRecord nodeRecord,
+            ShardMap shardMap,
+            RecoveredState recovered,
+            boolean isNewMember,
+            Runnable onPassed) {
         this.runtime = runtime;
         this.nodeRecord = nodeRecord;
         this.shardMap = shardMap;
-        this.lastSequence = lastSequence;
         this.onPassed = onPassed;
+        diskShardMap = shardMap;
+        copiedJoinEpochs = recovered.copiedJoinEpochs();
+        lastSequence = recovered.lastSequence();
+        DiskProof proof = runtime.environment().diskProof();
+        Runs.ProofResult proofResult =
+                Runs.checkProof(nodeRecord, lastSequence, proof.getRunId(), proof.getSyncedSequence());
+        isDiskProven = isNewMember || proofResult == Runs.ProofResult.INTACT;
+        hasUnrecoverableLoss = shardMap.getSitesCount() == 1 && proofResult == Runs.ProofResult.BEHIND;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
-        queryId = Runs.drawToken(runtime);
+        reports = new PeerReports(nodeRecord);
+        runId = Runs.drawToken(runtime);
         startNanos = runtime.getNowNanos();
         adoptShardMap(shardMap);
         runtime.timers().scheduleAfter(0, this::repeatQueries);
     }
 
-    public NodeRecord getNodeRecord() {
-        return nodeRecord;
+    public int getMemberId() {
+        return nodeRecord.getMemberId();
     }
 
     /** Returns the newest map that this node or a peer has. */
@@ -72,30 +99,92 @@ public final class StartupCheck {
         return shardMap;
     }
 
-    /** Returns, by the peer's member id, each record of this node that has been found consistent with its disk. */
-    public Map<Integer, PeerRecord> getConfirmedRecords() {
-        return reportsByMemberId;
+    /** Returns, by the peer's member id, each report that has been found consistent with this node's disk. */
+    public Map<Integer, ProgressReport> getConfirmedReports() {
+        return reports.getReports();
     }
 
-    /** Returns whether some shard has had no majority for longer than a healthy start takes. */
+    /** Returns the record of the next incarnation, which has a baseline if it must resync before it votes. */
+    public NodeRecord createNextRecord() {
+        NodeRecord.Builder next = Runs.startRun(nodeRecord, lastSequence, runId)
+                .setMaxLeaseNanos(Math.max(
+                        nodeRecord.getMaxLeaseNanos(), runtime.intervals().leaseNanos()));
+        if (isDiskProven || shardMap.getSitesCount() == 1) {
+            return next.build();
+        }
+        // An interrupted resync may have saved a newer map, although the replicas are still as old as its baseline.
+        return next.setResyncBaseline(
+                        nodeRecord.hasResyncBaseline()
+                                ? nodeRecord.getResyncBaseline().toBuilder().clearHoldsAllSentVotes()
+                                : createBaseline())
+                .build();
+    }
+
+    private ResyncBaseline.Builder createBaseline() {
+        ResyncBaseline.Builder baseline = ResyncBaseline.newBuilder();
+        nodeRecord.getPeersList().forEach(peer -> baseline.putCursors(peer.getMemberId(), peer.getCursor()));
+        BitSet votingShards = new BitSet();
+        for (int shard = 0; shard < diskShardMap.getShardsCount(); shard++) {
+            votingShards.set(
+                    shard,
+                    ShardRecords.getVoterId(diskShardMap.getShards(shard), nodeRecord.getSite()) == getMemberId());
+        }
+        return baseline.setVotingShards(ByteString.copyFrom(votingShards.toByteArray()))
+                .setHoldsAllSentVotes(unprovenShards.stream()
+                        .allMatch(shard -> shard.getEpoch() <= diskShardMap.getVersion()
+                                && shard.getJoinsCount() == 0
+                                && reports.hasUninterruptedPeers(shard)));
+    }
+
+    /** Returns whether the node has waited for silent peers for longer than a healthy start takes. */
     public boolean lacksMajority() {
         return !isFinished
-                && majorityNanos == Long.MAX_VALUE
+                && quorumNanos == Long.MAX_VALUE
                 && runtime.getNowNanos() - startNanos > runtime.intervals().getLinkTimeoutNanos();
     }
 
     public String describeWait() {
-        return "It must compare its disk with a majority of each shard's voters, and has no answer from "
-                + listSilentPeers().stream().map(Member::getNodeName).toList();
+        List<String> silentNames =
+                listSilentPeers().stream().map(Member::getNodeName).toList();
+        if (hasUnrecoverableLoss) {
+            return "Its disk lacks WAL batches that this host has synced, and no other site has them."
+                    + " Put the latest data back, or run `kopra node force-start`";
+        } else if (isFinished) {
+            return "It saves its new incarnation";
+        } else if (isDiskProven) {
+            return "It must reach a majority of each shard's voters, and has no answer from " + silentNames;
+        } else if (quorumNanos == Long.MAX_VALUE) {
+            return "It has no proof that its disk is current, so it needs all other voters, a majority that runs"
+                    + " without it, or `kopra node force-start`. It has no answer from " + silentNames;
+        }
+        return "It has no proof that its disk is current, and waits for a majority of the system shard to start a new"
+                + " epoch, or for an answer from " + silentNames;
     }
 
-    /** Stops waiting for members that an operator has declared lost. */
-    public void skipLostMembers(List<Integer> memberIds) {
-        lostMemberIds.addAll(memberIds);
+    /** Returns whether the member's node has answered as empty, or an operator has said not to wait for it. */
+    public boolean isExempt(int memberId) {
+        return reports.isExempt(memberId);
     }
 
+    /** Stops waiting for members whose data an operator has given up. */
+    public void skipMembers(List<Integer> memberIds) {
+        reports.skipMembers(memberIds);
+    }
+
+    /** Takes the operator's word for this disk, in place of the answers that the check lacks now. */
+    public void forceStart() {
+        hasUnrecoverableLoss = false;
+        skipMembers(listSilentPeers().stream().map(Member::getMemberId).toList());
+    }
+
+    /** The queries go on during a resync, which must learn of a source that has become empty. */
+    public void stopQueries() {
+        isQuerying = false;
+    }
+
+    /** Handles a frame that arrives before the next incarnation runs. */
     public void receiveFrame(Frame frame) {
-        if (!frame.getClusterId().equals(shardMap.getClusterId()) || frame.getRoute() == Route.TO_RELAY) {
+        if (!isForThisNode(frame)) {
             return;
         }
         if (frame.getShardMap().getVersion() > shardMap.getVersion() && !isFinished) {
@@ -105,115 +194,139 @@ public final class StartupCheck {
             Handshake handshake = message.getHandshake();
             if (handshake.hasProgressQuery()) {
                 ProgressQuery query = handshake.getProgressQuery();
-                sender.sendReport(frame, shardMap, query, findPeerRecord(query.getMemberId()));
+                sender.sendReport(
+                        frame,
+                        shardMap,
+                        ProgressReport.newBuilder()
+                                .setQuery(query)
+                                .setRecord(Runs.findPeerRecord(nodeRecord, query.getMemberId())));
             } else if (handshake.hasProgressReport() && !isFinished) {
-                handleReport(frame, handshake.getProgressReport());
+                ProgressReport report = handshake.getProgressReport();
+                reportLossIfAny(Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress()));
+                addReport(frame, report);
+                passIfComplete();
             }
-        }
-        if (frame.getShardMapVersion() > shardMap.getVersion() && !isFinished) {
-            sendQuery(frame.getSenderAddress());
         }
     }
 
-    private PeerRecord findPeerRecord(int memberId) {
-        return nodeRecord.getPeersList().stream()
-                .filter(record -> record.getMemberId() == memberId)
-                .findFirst()
-                .orElse(PeerRecord.getDefaultInstance());
+    /** Handles a frame that arrives during the resync, in which the running node has adopted {@code runningShardMap}. */
+    public void observeFrame(Frame frame, ShardMap runningShardMap) {
+        if (runningShardMap.getVersion() > shardMap.getVersion()) {
+            selectShards(runningShardMap);
+        }
+        if (isForThisNode(frame)) {
+            frame.getNodeMessagesList()
+                    .forEach(message -> addReport(frame, message.getHandshake().getProgressReport()));
+        }
+    }
+
+    private boolean isForThisNode(Frame frame) {
+        return frame.getClusterId().equals(shardMap.getClusterId()) && frame.getRoute() != Route.TO_RELAY;
+    }
+
+    private void addReport(Frame frame, ProgressReport report) {
+        if (report.getQuery().getRunId() == runId && frame.getShardMapVersion() <= shardMap.getVersion()) {
+            reports.addReport(frame.getSenderMemberId(), report);
+        }
     }
 
     private void adoptShardMap(ShardMap newShardMap) {
+        String loss = Runs.findLossInMap(nodeRecord, shardMap, newShardMap, copiedJoinEpochs);
+        selectShards(newShardMap);
+        reportLossIfAny(loss);
+    }
+
+    private void selectShards(ShardMap newShardMap) {
         shardMap = newShardMap;
         storedShards = shardMap.getShardsList().stream()
-                .filter(shard -> ShardRecords.isStoredBy(shard, nodeRecord.getSite(), nodeRecord.getMemberId()))
+                .filter(shard -> ShardRecords.isStoredBy(shard, nodeRecord.getSite(), getMemberId()))
                 .collect(Collectors.toSet());
         if (storedShards.isEmpty()) {
             // The disk may be from before this member got its shards, which only a newer map can show.
             storedShards = Set.of(ShardRecords.getSystemShard(shardMap));
         }
-        reportLossIfAny(Runs.findRemoval(shardMap, nodeRecord.getMemberId()));
-    }
-
-    private void handleReport(Frame frame, ProgressReport report) {
-        reportLossIfAny(Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress()));
-        if (report.getQueryId() != queryId || frame.getShardMapVersion() > shardMap.getVersion()) {
-            return;
+        if (!isDiskProven) {
+            unprovenShards = ShardRecords.findReliedOnShards(shardMap, nodeRecord, copiedJoinEpochs).stream()
+                    .mapToObj(shardMap::getShards)
+                    .collect(Collectors.toSet());
         }
-        if (frame.getSenderMemberId() == ShardRecords.NO_MEMBER) {
-            emptyAddresses.add(frame.getSenderAddress());
-        } else {
-            reportsByMemberId.put(frame.getSenderMemberId(), report.getRecord());
-        }
-        passIfComplete();
     }
 
     private void reportLossIfAny(@Nullable String reason) {
         if (reason != null) {
             isFinished = true;
+            stopQueries();
             runtime.environment().dataLossHandler().accept(reason);
         }
     }
 
+    /** Peers that have answered are asked again, since they may have been verified or have a newer map by now. */
     private void repeatQueries() {
         passIfComplete();
-        if (!isFinished) {
-            listSilentPeers().forEach(peer -> sendQuery(peer.getAddress()));
-            Intervals intervals = runtime.intervals();
-            runtime.timers()
-                    .scheduleAfter(
-                            intervals.getTickNanos() / (++queryCount <= FAST_QUERY_COUNT ? 4 : 1), this::repeatQueries);
+        if (!isQuerying) {
+            return;
         }
-    }
-
-    private void sendQuery(String address) {
-        ProgressQuery.Builder query =
-                ProgressQuery.newBuilder().setQueryId(queryId).setMemberId(nodeRecord.getMemberId());
-        sender.sendHandshake(address, shardMap, Handshake.newBuilder().setProgressQuery(query));
+        for (Member peer : listPeers()) {
+            ProgressQuery.Builder query = ProgressQuery.newBuilder()
+                    .setRunId(runId)
+                    .setMemberId(getMemberId())
+                    .setReceiverMemberId(peer.getMemberId());
+            sender.sendHandshake(
+                    peer.getAddress(), shardMap, Handshake.newBuilder().setProgressQuery(query));
+        }
+        if (!isFinished && isQuorumOverdue()) {
+            sender.sendToControllers(
+                    shardMap,
+                    getMemberId(),
+                    Handshake.newBuilder()
+                            .setEpochRequest(EpochRequest.newBuilder()
+                                    .setMemberId(getMemberId())
+                                    .setToken(runId)));
+        }
+        long delayNanos = runtime.intervals().getTickNanos() / (++queryCount <= FAST_QUERY_COUNT ? 4 : 1);
+        runtime.timers().scheduleAfter(delayNanos, this::repeatQueries);
     }
 
     private void passIfComplete() {
-        if (isFinished || !storedShards.stream().allMatch(this::hasMajority)) {
+        if (isFinished) {
             return;
         }
-        long nowNanos = runtime.getNowNanos();
-        majorityNanos = Math.min(majorityNanos, nowNanos);
-        // A rollback that only a slower peer has seen is still caught when that peer answers later.
-        if (listSilentPeers().stream().allMatch(peer -> emptyAddresses.contains(peer.getAddress()))
-                || nowNanos - majorityNanos >= runtime.intervals().getRetryNanos()) {
+        if (!storedShards.stream().allMatch(reports::hasMajorityWithThisNode)
+                || !unprovenShards.stream()
+                        .allMatch(shard -> reports.hasAllAnswers(shard) || reports.hasVerifiedMajority(shard))) {
+            quorumNanos = Long.MAX_VALUE;
+            return;
+        }
+        quorumNanos = Math.min(quorumNanos, runtime.getNowNanos());
+        if (storedShards.stream().allMatch(reports::hasAllAnswers) || (isQuorumOverdue() && areOldVotesFenced())) {
             isFinished = true;
             onPassed.run();
         }
     }
 
-    /** A joining member counts for its site only if it has seen this node, and so could contradict it. */
-    private boolean hasMajority(Shard shard) {
-        int answerCount = 1;
-        int possibleCount = 1;
-        for (int site = 0; site < shard.getMemberIdsCount(); site++) {
-            if (site != nodeRecord.getSite()) {
-                int sourceId = ShardRecords.getSourceId(shard, site);
-                PeerRecord memberReport = reportsByMemberId.get(shard.getMemberIds(site));
-                answerCount +=
-                        hasAnswered(sourceId) || (memberReport != null && memberReport.getIncarnation() > 0) ? 1 : 0;
-                possibleCount += sourceId != ShardRecords.NO_MEMBER && !lostMemberIds.contains(sourceId) ? 1 : 0;
-            }
-        }
-        return answerCount >= Math.min(possibleCount, ShardRecords.getMajority(shard));
+    /** Returns whether enough peers have answered, and the others have had time to. */
+    private boolean isQuorumOverdue() {
+        return quorumNanos <= runtime.getNowNanos() - runtime.intervals().getRetryNanos();
     }
 
-    private boolean hasAnswered(int memberId) {
-        return reportsByMemberId.containsKey(memberId);
+    private boolean areOldVotesFenced() {
+        Member member = Objects.requireNonNull(ShardRecords.findMemberById(shardMap, getMemberId()));
+        return member.getEpochToken() == runId || unprovenShards.stream().allMatch(reports::hasAllAnswers);
+    }
+
+    private List<Member> listPeers() {
+        Set<Integer> peerIds = storedShards.stream()
+                .flatMapToInt(reports::streamPeerIds)
+                .boxed()
+                .collect(Collectors.toSet());
+        return shardMap.getMembersList().stream()
+                .filter(member -> peerIds.contains(member.getMemberId()))
+                .toList();
     }
 
     private List<Member> listSilentPeers() {
-        Set<Integer> peerIds = new HashSet<>();
-        for (Shard shard : storedShards) {
-            peerIds.addAll(shard.getMemberIdsList());
-            shard.getJoinsList().forEach(join -> peerIds.add(join.getFormerMemberId()));
-        }
-        peerIds.remove(nodeRecord.getMemberId());
-        return shardMap.getMembersList().stream()
-                .filter(member -> peerIds.contains(member.getMemberId()) && !hasAnswered(member.getMemberId()))
+        return listPeers().stream()
+                .filter(peer -> !reports.hasReport(peer.getMemberId()))
                 .toList();
     }
 }

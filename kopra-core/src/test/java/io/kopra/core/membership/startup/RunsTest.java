@@ -2,9 +2,13 @@ package io.kopra.core.membership.startup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.Run;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,5 +40,32 @@ class RunsTest {
                 .setSyncedSequence(sequence)
                 .build();
         assertThat(Runs.findLoss(OWN_RECORD, 200, seen, "b1:1") != null).isEqualTo(isLoss);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "66, 200, INTACT",
+        "66, 199, INTACT",
+        "66, 201, BEHIND",
+        "77, 150, BEHIND",
+        "55, 100, UNKNOWN",
+        "0, 0, UNKNOWN"
+    })
+    void trustsOnlyAProofOfTheLatestIncarnation(long runId, long sequence, Runs.ProofResult expected) {
+        assertThat(Runs.checkProof(OWN_RECORD, 200, runId, sequence)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void findsALossIfAMapMakesTheMemberAVoterWithoutItsCopy(long copiedJoinEpoch, boolean isLoss) {
+        ShardMap voting = ShardMap.newBuilder()
+                .addMembers(Member.newBuilder().setMemberId(1))
+                .addShards(Shard.newBuilder().addMemberIds(1))
+                .build();
+        ShardMap.Builder joining = voting.toBuilder();
+        joining.getShardsBuilder(0).setJoiningSites(1).addJoinsBuilder().setEpoch(3);
+
+        assertThat(Runs.findLossInMap(OWN_RECORD, joining.build(), voting, Map.of(0, copiedJoinEpoch)) != null)
+                .isEqualTo(isLoss);
     }
 }

@@ -17,9 +17,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,10 @@ final class ConsensusChecker {
     private final ShardEpochs epochs;
     private final CommitRuleChecker commitRule;
     private final Map<Integer, VoterImage> voters = new HashMap<>();
+
+    /** By member and WAL sequence, the image before that batch changed it. */
+    private final Map<Integer, NavigableMap<Long, VoterImage>> earlierImages = new HashMap<>();
+
     private final Map<Ballot, BallotVotes> votesByBallot = new TreeMap<>(BALLOT_ORDER);
     private final List<ChosenEntry> chosenEntries = new ArrayList<>();
     private final Consumer<Entry> onChosen;
@@ -97,6 +104,7 @@ final class ConsensusChecker {
         voter.hasAlteredRows &= !record.hasInstalledState();
         record.getLearnedEntriesList().forEach(entry -> commitEntry(memberId, entry));
         if (record.hasAccepted()) {
+            withdrawLostVotes(memberId);
             voter.acceptEntries(record.getAccepted());
             countVote(memberId, record.getAccepted().getFirstPosition());
         }
@@ -116,6 +124,7 @@ final class ConsensusChecker {
 
     /** Checks that a message promises nothing that its sender could forget. */
     void checkSentMessage(int memberId, GroupMessage message) {
+        withdrawLostVotes(memberId);
         VoterImage voter = getVoter(memberId);
         switch (message.getKindCase()) {
             case PROMISE ->
@@ -227,6 +236,40 @@ final class ConsensusChecker {
                 changedVoter.name,
                 holderCount,
                 stablePosition);
+    }
+
+    /** Called before the member's batch {@code sequence} changes its replica. */
+    void saveImage(int memberId, long sequence) {
+        earlierImages
+                .computeIfAbsent(memberId, _ -> new TreeMap<>())
+                .computeIfAbsent(sequence, _ -> getVoter(memberId).copyImage());
+    }
+
+    /** The member's disk has lost the batches after {@code lastSequence}. */
+    void rollBackImage(int memberId, long lastSequence) {
+        SortedMap<Long, VoterImage> lostImages =
+                earlierImages.getOrDefault(memberId, new TreeMap<>()).tailMap(lastSequence + 1);
+        if (!lostImages.isEmpty()) {
+            VoterImage restored = lostImages.firstEntry().getValue();
+            restored.lostRowsPosition = Stream.concat(lostImages.values().stream(), Stream.of(getVoter(memberId)))
+                    .mapToLong(image -> Math.max(image.lostRowsPosition, image.hasRows ? image.commitPosition : 0))
+                    .max()
+                    .orElseThrow();
+            restored.mayLackVotes = true;
+            voters.put(memberId, restored);
+            lostImages.clear();
+        }
+    }
+
+    /** A vote that a rolled-back member has not got back by the time that it acts again chooses nothing from then on. */
+    private void withdrawLostVotes(int memberId) {
+        VoterImage voter = getVoter(memberId);
+        if (voter.mayLackVotes) {
+            voter.mayLackVotes = false;
+            votesByBallot.forEach((ballot, votes) -> votes.positions
+                    .getOrDefault(memberId, new HashMap<>())
+                    .replaceAll((_, position) -> voter.computeHeldPosition(ballot, position)));
+        }
     }
 
     void recordAlteredRows(int memberId) {

@@ -23,6 +23,8 @@ import io.kopra.verify.simulation.workload.SimulatedClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -41,6 +43,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
 
+    /** By member and WAL sequence. */
+    private final Map<Integer, NavigableMap<Long, ShardMap>> durableMaps = new HashMap<>();
+
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
         this.grantTracker = new GrantTracker(cluster.getSettings().timing().maxClockDrift());
         this.epochsByShard = cluster.getMembership().getLatestMap().getShardsList().stream()
@@ -56,16 +61,30 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));
         for (GroupRecord record : records.getGroupRecordsList()) {
-            getChecks(record.getGroupId()).consensus.checkDurableRecord(memberId, record);
+            ConsensusChecker consensus = getChecks(record.getGroupId()).consensus;
+            consensus.saveImage(memberId, sequence);
+            consensus.checkDurableRecord(memberId, record);
         }
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, _ -> true));
+        savedMaps.forEach(savedMap ->
+                durableMaps.computeIfAbsent(memberId, _ -> new TreeMap<>()).put(sequence, savedMap));
         for (int shard : records.getDroppedShardsList()) {
             checksByGroupId.forEach((groupId, checks) -> {
                 if (Shards.computeShard(groupId, epochsByShard.size()) == shard) {
+                    checks.consensus.saveImage(memberId, sequence);
                     checks.consensus.dropVoter(memberId);
                 }
             });
         }
+    }
+
+    @Override
+    public void onBatchesLost(Machine machine, long lastSequence) {
+        int memberId = machine.getData().getMemberId();
+        checksByGroupId.values().forEach(checks -> checks.consensus.rollBackImage(memberId, lastSequence));
+        NavigableMap<Long, ShardMap> maps = Objects.requireNonNull(durableMaps.get(memberId));
+        maps.tailMap(lastSequence + 1).clear();
+        adoptMap(memberId, Objects.requireNonNull(maps.lastEntry()).getValue(), _ -> true);
     }
 
     private void adoptMap(int memberId, ShardMap shardMap, Predicate<ShardEpochs> shardFilter) {

@@ -22,11 +22,36 @@ final class VoterImage {
     /** A fault has altered the rows, so the voter may drop them although retention counts on it. */
     boolean hasAlteredRows;
 
+    /** The position of the rows that a rollback has destroyed, on which retention may still count. */
+    long lostRowsPosition;
+
+    /** The disk has been rolled back, and the voter has not acted in the group since. */
+    boolean mayLackVotes;
+
     /** The entries above the commit position. */
     final NavigableMap<Long, Entry> tail = new TreeMap<>();
 
     VoterImage(String name) {
         this.name = name;
+    }
+
+    VoterImage copyImage() {
+        VoterImage copy = new VoterImage(name);
+        copy.promisedBallot = promisedBallot;
+        copy.acceptedBallot = acceptedBallot;
+        copy.highestMark = highestMark;
+        copy.commitPosition = commitPosition;
+        copy.lastPosition = lastPosition;
+        copy.hasRows = hasRows;
+        copy.hasAlteredRows = hasAlteredRows;
+        copy.tail.putAll(tail);
+        return copy;
+    }
+
+    /** Returns how much of its vote through {@code position} in {@code ballot} this voter would report to a candidate. */
+    long computeHeldPosition(Ballot ballot, long position) {
+        int order = ConsensusChecker.BALLOT_ORDER.compare(acceptedBallot, ballot);
+        return order > 0 ? position : Math.min(position, order == 0 ? lastPosition : commitPosition);
     }
 
     void raisePromise(Ballot ballot) {
@@ -63,7 +88,7 @@ final class VoterImage {
     }
 
     boolean holdsRowsAt(long position) {
-        return (hasRows || hasAlteredRows) && commitPosition >= position;
+        return ((hasRows || hasAlteredRows) && commitPosition >= position) || lostRowsPosition >= position;
     }
 
     void advanceCommitPosition(long position) {

@@ -15,6 +15,9 @@ public interface ClusterObserver {
     /** Called once for each batch, in order: when it is synced, or else when recovery finds and keeps it. */
     default void onBatchDurable(Machine machine, long sequence, WalBatch records) {}
 
+    /** A recovery has found that the batches after {@code lastSequence} are gone, and their sequences will be used again. */
+    default void onBatchesLost(Machine machine, long lastSequence) {}
+
     default void onCallSubmitted(Machine machine, Call call) {}
 
     default void onCallAnswered(Machine machine, Call call, Response response) {}

@@ -1,10 +1,14 @@
 package io.kopra.verify.simulation.cluster;
 
+import io.kopra.core.environment.DiskProof;
+import io.kopra.core.environment.HeapDiskProof;
+
 /** The parts of a machine that outlive its processes, and the controls by which faults degrade them. */
 public final class Hardware {
     public final SimulatedClock clock;
     public final SimulatedDisk disk;
     public final SimulatedStore store = new SimulatedStore();
+    DiskProof proof = new HeapDiskProof();
 
     /** Stops the event loop. Clocks keep running. */
     public final Suspension pause = new Suspension();

@@ -7,6 +7,7 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.Node;
+import io.kopra.core.environment.HeapDiskProof;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import java.io.IOException;
@@ -56,6 +57,11 @@ public final class Machine {
         return data;
     }
 
+    /** Returns whether the node has verified its disk in its latest incarnation, and the machine has not rebooted since. */
+    public boolean hasDiskProof() {
+        return hardware.proof.getRunId() != 0 && hardware.proof.getRunId() == data.getRunId();
+    }
+
     /** Returns the name, site and address by which an operator adds this machine. */
     public Member createMember() {
         return Member.newBuilder()
@@ -90,10 +96,11 @@ public final class Machine {
         return release;
     }
 
-    /** Like {@link #killProcess}, and also damages what the WAL has not synced. */
+    /** Like {@link #killProcess}, and also erases the disk proof and damages what the WAL has not synced. */
     public Runnable cutPower() {
         Runnable release = killProcess();
         hardware.disk.losePower();
+        hardware.proof = new HeapDiskProof();
         return release;
     }
 
@@ -158,7 +165,7 @@ public final class Machine {
         downtime.runWhenResumed(() -> {
             cluster.getObserver().onNotice(name + " starts");
             hardware.clock.drawOrigin(cluster.getRandom());
-            data.startRecovery();
+
             process = new NodeProcess(cluster, this);
             process.recoverNode();
         });

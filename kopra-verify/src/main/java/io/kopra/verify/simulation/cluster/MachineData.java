@@ -6,21 +6,24 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.SortedMap;
 
 /**
  * What one machine's disks are known to hold, and the faults that destroy it. It tells a true report of data loss from a
- * false one, and notices a node that runs on after a loss that it should have detected.
+ * false one, and tells the observers which batches a node that keeps its member id has lost.
  */
 public final class MachineData {
     /** A crash-consistent copy of the disks. */
     public static final class Backup {
         private final int memberId;
+        private final int lossCount;
         private final Runnable restoreDisk;
         private final Runnable restoreStore;
 
-        private Backup(int memberId, Hardware hardware) {
+        private Backup(int memberId, int lossCount, Hardware hardware) {
+            this.lossCount = lossCount;
             this.memberId = memberId;
             restoreDisk = hardware.disk.copyFiles();
             restoreStore = hardware.store.copyFlushedVersion();
@@ -31,9 +34,7 @@ public final class MachineData {
         INTACT,
         /** A fault may have destroyed synced data; the next recovery shows whether it has. */
         TAMPERED,
-        /** Synced data is gone, and every peer has seen past it. */
-        MUST_REPORT_LOSS,
-        /** A report of data loss is right, but none is due yet. */
+        /** Synced data is gone. A peer that has seen past it may make the node report that at any time. */
         MAY_REPORT_LOSS
     }
 
@@ -42,13 +43,10 @@ public final class MachineData {
     private final Backup emptyDisks;
     private NodeRecord nodeRecord = NodeRecord.getDefaultInstance();
     private Condition condition = Condition.INTACT;
-    private long durableSequence;
-    private WalBatch lastDurableBatch = WalBatch.getDefaultInstance();
+    private int lossCount;
 
-    /** A restored copy may hold an unsynced batch under the sequence that the node later gave to another one. */
-    private boolean isLastBatchReplaced;
-
-    private boolean wipesUnseenLoss = true;
+    /** From sequence 1 on. */
+    private final List<WalBatch> durableBatches = new ArrayList<>();
 
     MachineData(SimulatedCluster cluster, Machine machine) {
         this.cluster = cluster;
@@ -61,12 +59,18 @@ public final class MachineData {
         return nodeRecord.getMemberId();
     }
 
+    long getRunId() {
+        return nodeRecord.getRunsCount() == 0
+                ? 0
+                : nodeRecord.getRunsList().getLast().getRunId();
+    }
+
     public boolean isIntact() {
         return condition == Condition.INTACT;
     }
 
     public Backup createBackup() {
-        return new Backup(getMemberId(), machine.getHardware());
+        return new Backup(getMemberId(), lossCount, machine.getHardware());
     }
 
     /** Each of these faults stops the process until the returned action runs. */
@@ -79,27 +83,29 @@ public final class MachineData {
         emptyDisks.restoreStore.run();
         nodeRecord = NodeRecord.getDefaultInstance();
         condition = Condition.INTACT;
-        durableSequence = 0;
+        lossCount = 0;
+        durableBatches.clear();
         return release;
     }
 
-    public Runnable restoreBackup(Backup backup) {
-        if (backup.memberId != getMemberId() || getMemberId() == 0) {
+    /** With {@code keepsProof}, the host does not reboot. */
+    public Runnable restoreBackup(Backup backup, boolean keepsProof) {
+        // A copy from before an earlier loss would bring lost batches back, which the observers cannot follow.
+        if (backup.memberId != getMemberId() || backup.lossCount != lossCount || getMemberId() == 0) {
             return wipeDisks();
         }
-        return tamperWithDisks(() -> {
+        return tamperWithDisks(keepsProof, () -> {
             backup.restoreDisk.run();
             backup.restoreStore.run();
         });
     }
 
     public Runnable flipWalBit(SeededRandom random) {
-        return tamperWithDisks(() -> machine.getHardware().disk.flipBit(random));
+        return tamperWithDisks(false, () -> machine.getHardware().disk.flipBit(random));
     }
 
-    /** By default, a loss that some peer has not seen is past the documented limit, and becomes a wipe. */
-    public void keepUnseenLoss() {
-        wipesUnseenLoss = false;
+    public Runnable damageLastFrame(boolean keepsProof) {
+        return tamperWithDisks(keepsProof, machine.getHardware().disk::damageLastFrame);
     }
 
     /** For a script that gives an empty node a member id whose data it does not have. */
@@ -107,8 +113,8 @@ public final class MachineData {
         condition = Condition.MAY_REPORT_LOSS;
     }
 
-    private Runnable tamperWithDisks(Runnable damage) {
-        Runnable release = machine.cutPower();
+    private Runnable tamperWithDisks(boolean keepsProof, Runnable damage) {
+        Runnable release = keepsProof ? machine.killProcess() : machine.cutPower();
         damage.run();
         condition = Condition.TAMPERED;
         cluster.getMembership().recordLoss(getMemberId(), machine.getSite());
@@ -116,63 +122,50 @@ public final class MachineData {
     }
 
     void recordDurableBatch(long sequence, WalBatch records) {
-        if (condition == Condition.MUST_REPORT_LOSS) {
-            throw new Violation("undetected data loss", machine + " writes batch %d after a loss".formatted(sequence));
-        }
-        isLastBatchReplaced |= sequence == durableSequence && !records.equals(lastDurableBatch);
-        if (sequence > durableSequence) {
-            durableSequence = sequence;
-            lastDurableBatch = records;
+        if (sequence > durableBatches.size()) {
+            durableBatches.add(records);
             nodeRecord = records.hasNodeRecord() ? records.getNodeRecord() : nodeRecord;
             MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordMap);
             cluster.getObserver().onBatchDurable(machine, sequence, records);
         }
     }
 
-    void startRecovery() {
-        isLastBatchReplaced = false;
-        if (condition == Condition.MUST_REPORT_LOSS) {
-            condition = Condition.TAMPERED;
+    /** Compares a recovery with the batches that were durable, and records the unsynced ones that it has kept. */
+    void checkRecovery(SortedMap<Long, WalBatch> replayedBatches, long recoveredSequence) {
+        // A restored copy may hold an unsynced batch under the sequence that the node later gave to another one.
+        long keptCount = replayedBatches.headMap(durableBatches.size() + 1L).entrySet().stream()
+                .filter(batch -> !batch.getValue().equals(durableBatches.get((int) (batch.getKey() - 1))))
+                .mapToLong(batch -> batch.getKey() - 1)
+                .findFirst()
+                .orElse(recoveredSequence);
+        if (keptCount < durableBatches.size()) {
+            Violation.requireTrue(
+                    condition == Condition.TAMPERED,
+                    "WAL durability",
+                    "%s recovered through batch %d, but batch %d was durable",
+                    machine,
+                    keptCount,
+                    durableBatches.size());
+            discardBatchesAfter((int) keptCount);
+        }
+        replayedBatches.forEach(this::recordDurableBatch);
+        if (lossCount > 0) {
+            condition = Condition.MAY_REPORT_LOSS;
+        } else if (condition == Condition.TAMPERED) {
+            condition = Condition.INTACT;
+            cluster.getMembership().cancelLoss(getMemberId());
         }
     }
 
-    void checkRecoveredSequence(long recoveredSequence) {
-        if (recoveredSequence == durableSequence && !isLastBatchReplaced) {
-            if (condition == Condition.TAMPERED) {
-                condition = Condition.INTACT;
-                cluster.getMembership().cancelLoss(getMemberId());
-            }
-        } else if (condition != Condition.TAMPERED) {
-            throw new Violation(
-                    "WAL durability",
-                    "%s recovered through batch %d, but batch %d was durable"
-                            .formatted(machine, recoveredSequence, durableSequence));
-        } else if (isSeenByAllPeers(recoveredSequence)) {
-            condition = Condition.MUST_REPORT_LOSS;
-        } else if (wipesUnseenLoss) {
+    private void discardBatchesAfter(int keptCount) {
+        if (keptCount == 0) {
             wipeDisks().run();
             throw new NodeProcess.Killed();
-        } else {
-            condition = Condition.MAY_REPORT_LOSS;
-            durableSequence = recoveredSequence;
         }
-    }
-
-    private boolean isSeenByAllPeers(long recoveredSequence) {
-        Set<Integer> peerIds = cluster.getMembership().listPeerIds(getMemberId());
-        List<MachineData> peers = cluster.getMachines().stream()
-                .map(Machine::getData)
-                .filter(peer -> peerIds.contains(peer.getMemberId()))
-                .toList();
-        boolean isVoter = cluster.getMembership().getLatestMap().getShardsList().stream()
-                .anyMatch(shard -> ShardRecords.getVoterId(shard, machine.getSite()) == getMemberId());
-        return isVoter
-                && peers.stream().allMatch(peer -> peer.isIntact() && peer.hasSeen(getMemberId(), recoveredSequence));
-    }
-
-    private boolean hasSeen(int memberId, long sequence) {
-        return nodeRecord.getPeersList().stream()
-                .anyMatch(record -> record.getMemberId() == memberId && record.getSyncedSequence() > sequence);
+        lossCount++;
+        durableBatches.subList(keptCount, durableBatches.size()).clear();
+        durableBatches.stream().filter(WalBatch::hasNodeRecord).forEach(batch -> nodeRecord = batch.getNodeRecord());
+        cluster.getObserver().onBatchesLost(machine, keptCount);
     }
 
     /** Sets the data aside and restarts the node, as the server does. */

@@ -2,13 +2,11 @@ package io.kopra.verify.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.StoredMessages;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,21 +71,5 @@ public final class MembershipHistory {
         Set<Integer> damagedSites = new HashSet<>(lostMemberSites.values());
         damagedSites.add(site);
         return damagedSites.size() <= getLatestMap().getSitesCount() / 2;
-    }
-
-    /** Returns the members that have ever stored a shard together with {@code memberId}. */
-    Set<Integer> listPeerIds(int memberId) {
-        Set<Integer> peerIds = new HashSet<>();
-        for (ShardMap shardMap : mapsByVersion.values()) {
-            for (Shard shard : shardMap.getShardsList()) {
-                List<Integer> storingIds = new ArrayList<>(shard.getMemberIdsList());
-                shard.getJoinsList().forEach(join -> storingIds.add(join.getFormerMemberId()));
-                if (storingIds.contains(memberId)) {
-                    peerIds.addAll(storingIds);
-                }
-            }
-        }
-        peerIds.removeAll(List.of(memberId, ShardRecords.NO_MEMBER));
-        return peerIds;
     }
 }

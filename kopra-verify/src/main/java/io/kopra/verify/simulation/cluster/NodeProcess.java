@@ -70,6 +70,7 @@ final class NodeProcess implements Workers {
                     hardware.clock,
                     random.splitRandom(),
                     new SimulatedStorage(cluster, machine, this),
+                    hardware.proof,
                     (address, lane, frame) -> cluster.sendFrame(machine, address, lane, frame),
                     this,
                     reason -> {

@@ -35,6 +35,11 @@ public final class ObserverList implements ClusterObserver {
     }
 
     @Override
+    public void onBatchesLost(Machine machine, long lastSequence) {
+        observers.forEach(observer -> observer.onBatchesLost(machine, lastSequence));
+    }
+
+    @Override
     public void onCallSubmitted(Machine machine, Call call) {
         observers.forEach(observer -> observer.onCallSubmitted(machine, call));
     }

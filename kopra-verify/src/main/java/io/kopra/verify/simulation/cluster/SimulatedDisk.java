@@ -6,12 +6,14 @@ import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The WAL directory of one machine, with a volatile cache in front of it. */
 public final class SimulatedDisk implements WalDirectory {
@@ -22,6 +24,8 @@ public final class SimulatedDisk implements WalDirectory {
     private final TreeMap<String, SimulatedFile> files = new TreeMap<>();
     private final TreeMap<String, SimulatedFile> syncedFiles = new TreeMap<>();
     private boolean failsNextSync;
+    private @Nullable SimulatedFile lastWrittenFile;
+    private int lastWrittenIndex;
     private boolean isExhausted;
 
     /** {@code beforeOperation} runs before each change, and may kill the process by throwing. */
@@ -91,11 +95,15 @@ public final class SimulatedDisk implements WalDirectory {
         List<SimulatedFile> candidates =
                 files.values().stream().filter(file -> !file.blocks.isEmpty()).toList();
         if (!candidates.isEmpty()) {
-            List<byte[]> blocks = random.drawElement(candidates).blocks;
-            int index = random.nextInt(blocks.size());
-            byte[] block = blocks.get(index).clone();
-            block[(int) random.drawLogUniform(1, 256) - 1] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-            blocks.set(index, block);
+            SimulatedFile file = random.drawElement(candidates);
+            file.flipBit(random.nextInt(file.blocks.size()), (int) random.drawLogUniform(1, 256) - 1);
+        }
+    }
+
+    /** Flips a bit in the header of the last synced frame. Recovery cannot tell that from a write that was torn. */
+    void damageLastFrame() {
+        if (lastWrittenFile != null && lastWrittenIndex < lastWrittenFile.blocks.size()) {
+            lastWrittenFile.flipBit(lastWrittenIndex, 0);
         }
     }
 
@@ -162,12 +170,23 @@ public final class SimulatedDisk implements WalDirectory {
                 syncedBlocks.keySet().forEach(failedBlocks::set);
                 throw new IOException("Simulated fsync failure");
             }
+            // A segment is prepared by filling it with zeros, and a frame starts with the log id.
+            if (!syncedBlocks.isEmpty() && !Arrays.equals(blocks.get(syncedBlocks.firstKey()), ZERO_BLOCK)) {
+                lastWrittenFile = this;
+                lastWrittenIndex = syncedBlocks.firstKey();
+            }
             syncedBlocks.keySet().removeIf(index -> !failedBlocks.get(index));
             syncedBlockCount = blocks.size();
         }
 
         @Override
         public void close() {}
+
+        void flipBit(int index, int offset) {
+            byte[] block = blocks.get(index).clone();
+            block[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            blocks.set(index, block);
+        }
 
         /** Opening a file drops its clean pages from the cache, so reads show what the device holds. */
         void evictFailedBlocks() {

@@ -58,8 +58,7 @@ final class SimulatedStorage implements Storage {
                 }
             };
             long lastSequence = engine.replayWal(recordingReplayer, Runnable::run);
-            replayedBatches.forEach(machine.getData()::recordDurableBatch);
-            machine.getData().checkRecoveredSequence(lastSequence);
+            machine.getData().checkRecovery(replayedBatches, lastSequence);
             return lastSequence;
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

@@ -43,6 +43,8 @@ public enum FaultKind {
     DECOMMISSIONED_NODE(MembershipFaults::decommissionNode),
     REPLACED_NODE(MembershipFaults::replaceNode),
     POSITION_JUMP(MembershipFaults::raisePositions),
+    DAMAGED_LAST_FRAME(MembershipFaults::damageLastFrames),
+    LOST_VOTE(MembershipFaults::loseVote),
     FULL_DISK(DiskFaults::fillDisks);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a reference to a static method.

@@ -3,6 +3,8 @@ package io.kopra.verify.simulation.fault;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
+import io.kopra.verify.simulation.cluster.ClusterSettings;
+import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.MachineData;
 import java.util.List;
@@ -25,12 +27,46 @@ final class MembershipFaults {
     static void rollBackDisks(Fault fault) {
         for (Machine machine : fault.drawVictims()) {
             MachineData.Backup backup = machine.getData().createBackup();
-            if (machine.getData().isIntact()) {
-                fault.scheduleAfter(
-                        fault.drawDurationNanos(0.2, 3),
-                        () -> destroyData(fault, machine, data -> data.restoreBackup(backup)));
-            }
+            fault.scheduleAfter(
+                    fault.drawDurationNanos(0.02, 3),
+                    () -> destroyData(
+                            fault, machine, data -> data.restoreBackup(backup, fault.random.drawChance(0.25))));
         }
+    }
+
+    static void damageLastFrames(Fault fault) {
+        fault.drawVictims()
+                .forEach(machine ->
+                        destroyData(fault, machine, data -> data.damageLastFrame(fault.random.drawChance(0.25))));
+    }
+
+    /** A voter reaches only one site, and a bare majority gets entries. It then loses those votes, and that site is cut off. */
+    static void loseVote(Fault fault) {
+        ClusterSettings.Topology topology = fault.cluster.getSettings().topology();
+        List<Integer> sites = fault.random.drawElements(topology.listSites(), topology.getSiteCount());
+        if (sites.size() == 1) {
+            return;
+        }
+        Machine voter = fault.random.drawElement(fault.cluster.getMachines(sites.subList(0, 1)));
+        List<Machine> informed = fault.cluster.getMachines(sites.subList(1, 2));
+        List<Machine> lagging = fault.cluster.getMachines(sites.subList(topology.getMajority(), sites.size()));
+        MachineData.Backup backup = voter.getData().createBackup();
+        fault.extendToEndOfPhase();
+        Fault voting = fault.createPart();
+        voting.addRule(LinkRule.cutLinks((sender, receiver) -> sender.equals(voter) && !informed.contains(receiver)));
+        voting.addRule(transmission -> {
+            if (lagging.contains(transmission.getReceiver())) {
+                transmission.dropGroupMessages(_ -> true);
+            }
+        });
+        fault.scheduleAfter(fault.drawDurationNanos(0.1, 0.5), () -> {
+            destroyData(fault, voter, data -> data.restoreBackup(backup, false));
+            voting.endFault();
+            Fault partition = fault.createPart();
+            partition.addRule(LinkRule.isolateMachines(
+                    fault.cluster.getMachines(sites.subList(1, fault.random.nextInt(2, topology.getMajority() + 1)))));
+            partition.scheduleAfter(fault.drawDurationNanos(1, 6), partition::endFault);
+        });
     }
 
     private static void destroyData(Fault fault, Machine machine, Function<MachineData, Runnable> damage) {

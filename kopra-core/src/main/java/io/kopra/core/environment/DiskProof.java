@@ -1,0 +1,15 @@
+package io.kopra.core.environment;
+
+/**
+ * How far this node's WAL has been synced, kept outside its disk. The values outlive the process, but not the host's
+ * boot, and no fault of the disk changes them. A disk that holds what they attest has lost no vote.
+ */
+public interface DiskProof {
+    /** Returns the id of the incarnation that last called {@link #recordSync}, or 0 if there is no proof. */
+    long getRunId();
+
+    long getSyncedSequence();
+
+    /** Called on the event loop after each sync, before anything that depends on that sync leaves the node. */
+    void recordSync(long runId, long syncedSequence);
+}

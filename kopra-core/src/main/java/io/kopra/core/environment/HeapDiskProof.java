@@ -1,0 +1,23 @@
+package io.kopra.core.environment;
+
+/** A proof that lasts as long as this object. */
+public final class HeapDiskProof implements DiskProof {
+    private long runId;
+    private long syncedSequence;
+
+    @Override
+    public long getRunId() {
+        return runId;
+    }
+
+    @Override
+    public long getSyncedSequence() {
+        return syncedSequence;
+    }
+
+    @Override
+    public void recordSync(long newRunId, long newSyncedSequence) {
+        runId = newRunId;
+        syncedSequence = newSyncedSequence;
+    }
+}

@@ -1,0 +1,181 @@
+package io.kopra.core.membership.copy;
+
+import io.kopra.api.proto.Shard;
+import io.kopra.core.NodeContext;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.Membership;
+import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.ResyncBaseline;
+import io.kopra.core.proto.ResyncScope;
+import io.kopra.core.proto.ResyncSummary;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Gives a node with no proof of its disk every promise and accept that a lost vote of its own could have supported. Each
+ * source names the shards that have such groups, and the {@link ShardCopier} then pulls the difference. The start-up
+ * check has already made sure that no lost vote can join a vote that a source casts later (journal/start-up.md).
+ */
+public final class Resync {
+    private record Summary(BitSet shards, long shardMapVersion, boolean isDiskVerified) {}
+
+    private final NodeContext context;
+    private final Membership.Sender sender;
+    private final ShardCopier copier;
+    private final ResyncBaseline baseline;
+    private final BitSet baselineShards;
+    private final long runId;
+    private final IntPredicate isExempt;
+    private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
+    private final BitSet unsummarizedShards;
+    private final BitSet unfinishedShards;
+
+    /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
+    public Resync(
+            NodeContext context,
+            Membership.Sender sender,
+            ShardCopier copier,
+            NodeRecord nodeRecord,
+            IntPredicate isExempt) {
+        this.context = context;
+        this.sender = sender;
+        this.copier = copier;
+        this.isExempt = isExempt;
+        baseline = nodeRecord.getResyncBaseline();
+        baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
+        runId = nodeRecord.getRunsList().getLast().getRunId();
+        unfinishedShards = ShardRecords.findReliedOnShards(
+                context.topology().getShardMap(), nodeRecord, copier.getCopiedJoinEpochs());
+        unsummarizedShards = (BitSet) unfinishedShards.clone();
+    }
+
+    public boolean isFinished() {
+        return unfinishedShards.isEmpty();
+    }
+
+    /** Repeats the requests that have had no final answer. Called at the start, and once per tick. */
+    public void requestSummaries() {
+        reviewShards();
+        for (int memberId : listSourceIds(unsummarizedShards)) {
+            if (!hasVerifiedSummary(memberId)) {
+                sender.sendMessage(
+                        memberId,
+                        Lane.CONTROL,
+                        MembershipMessage.newBuilder().setSummaryRequest(createScope(memberId)));
+            }
+        }
+    }
+
+    public void handleSummary(int memberId, ResyncSummary summary) {
+        if (summary.getRunId() == runId) {
+            summariesByMemberId.put(
+                    memberId,
+                    new Summary(
+                            BitSet.valueOf(summary.getShards().toByteArray()),
+                            summary.getShardMapVersion(),
+                            summary.getIsDiskVerified()));
+            reviewShards();
+        }
+    }
+
+    /** Finishes or queues each shard that has enough summaries, and forgets those that have moved away. */
+    public void reviewShards() {
+        int ownId = context.topology().getMemberId();
+        for (int shard : unfinishedShards.stream().toArray()) {
+            Shard record = getRecord(shard);
+            if (!ShardRecords.isStoredBy(record, context.getSite(), ownId)) {
+                copier.removeCopy(shard);
+                finishShard(shard);
+            } else if (unsummarizedShards.get(shard)
+                    && (ShardRecords.countSources(record, this::hasVerifiedSummary) >= ShardRecords.getMajority(record)
+                            || streamSourceIds(shard).noneMatch(this::lacksSummary))) {
+                unsummarizedShards.clear(shard);
+                if (needsListing(shard)) {
+                    streamSourceIds(shard).filter(this::lacksSummary).forEach(copier::recordSilentSource);
+                    copier.queueResync(shard, this);
+                } else {
+                    finishShard(shard);
+                }
+            }
+        }
+    }
+
+    /** A summary from before the shard's epoch may be from a member that did not hold the shard then. */
+    private boolean needsListing(int shard) {
+        return !baselineShards.get(shard)
+                || streamSourceIds(shard)
+                        .mapToObj(summariesByMemberId::get)
+                        .filter(Objects::nonNull)
+                        .anyMatch(summary -> summary.shards().get(shard)
+                                || summary.shardMapVersion() < getRecord(shard).getEpoch());
+    }
+
+    private boolean lacksSummary(int memberId) {
+        return !summariesByMemberId.containsKey(memberId);
+    }
+
+    private boolean hasVerifiedSummary(int memberId) {
+        Summary summary = summariesByMemberId.get(memberId);
+        return summary != null && summary.isDiskVerified();
+    }
+
+    /** Returns the other members that hold their site's votes in the shard, without the exempt ones that are silent. */
+    IntStream streamSourceIds(int shard) {
+        return ShardRecords.streamSourceIds(getRecord(shard))
+                .filter(memberId -> memberId != context.topology().getMemberId())
+                .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
+    }
+
+    private boolean isSilent(int memberId) {
+        return lacksSummary(memberId) || copier.isSilentSource(memberId);
+    }
+
+    /** Returns the groups of the shard that the source must list. The cursors cover only the baseline's shards. */
+    ResyncScope.Builder createScope(int shard, int sourceId) {
+        return baselineShards.get(shard)
+                ? createScope(sourceId)
+                : createScope(sourceId).clearCursor();
+    }
+
+    /** Only a peer has to confirm that its WAL still reaches the cursor, so any other member lists all its groups. */
+    private ResyncScope.Builder createScope(int sourceId) {
+        long cursor = context.topology().findPeer(sourceId) == null ? 0 : baseline.getCursorsOrDefault(sourceId, 0);
+        return ResyncScope.newBuilder()
+                .setRunId(runId)
+                .setCursor(baseline.getHoldsAllSentVotes() ? Long.MAX_VALUE : cursor);
+    }
+
+    void finishShard(int shard) {
+        unsummarizedShards.clear(shard);
+        unfinishedShards.clear(shard);
+    }
+
+    public int getUnfinishedShardCount() {
+        return unfinishedShards.cardinality();
+    }
+
+    /** Returns the sources of unfinished shards that do not answer. */
+    public List<Integer> listSilentSourceIds() {
+        return listSourceIds(unfinishedShards).stream().filter(this::isSilent).toList();
+    }
+
+    private List<Integer> listSourceIds(BitSet shards) {
+        return shards.stream()
+                .flatMap(this::streamSourceIds)
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
+    }
+
+    private Shard getRecord(int shard) {
+        return context.topology().getShardMap().getShards(shard);
+    }
+}

@@ -1,0 +1,114 @@
+package io.kopra.core.membership.copy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.NodeContext;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.membership.Membership;
+import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.ResyncScope;
+import io.kopra.core.proto.ResyncSummary;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Tells a member that resyncs which shards have a group in its scope, so that it lists only those. */
+final class ResyncSummaries {
+    private static final int MAX_HEADERS_PER_JOB = 1 << 15;
+
+    /** One pass over the stored headers. The reply is kept for a repeated request. */
+    private static final class HeaderScan {
+        final ResyncScope scope;
+        final ResyncSummary.Builder reply;
+        final BitSet shards = new BitSet();
+        boolean isFinished;
+
+        HeaderScan(ResyncScope scope, ResyncSummary.Builder reply) {
+            this.scope = scope;
+            this.reply = reply;
+        }
+    }
+
+    private final NodeContext context;
+    private final Membership.Sender sender;
+    private final HeaderCheckpoints checkpoints;
+    private final Map<Integer, HeaderScan> scansByMemberId = new HashMap<>();
+
+    ResyncSummaries(NodeContext context, Membership.Sender sender, HeaderCheckpoints checkpoints) {
+        this.context = context;
+        this.sender = sender;
+        this.checkpoints = checkpoints;
+    }
+
+    /**
+     * Returns whether a vote that the requester's disk may have lost could matter to this replica. If it has not changed
+     * since the cursor and has no tail or unused promise, every decision in it was made before the cursor was saved.
+     */
+    static boolean isInScope(GroupHeader header, ResyncScope scope) {
+        return header.getSequence() > scope.getCursor()
+                || header.getLastPosition() > header.getCommitPosition()
+                || header.hasPromisedBallot();
+    }
+
+    void handleRequest(int memberId, ResyncScope scope) {
+        long mapVersion = context.topology().getShardMap().getVersion();
+        boolean isDiskVerified = context.topology().isDiskVerified();
+        HeaderScan scan = scansByMemberId.get(memberId);
+        if (scan != null && !scan.isFinished) {
+            return;
+        }
+        if (scan != null && scan.scope.equals(scope) && scan.reply.getIsDiskVerified() == isDiskVerified) {
+            sendReply(memberId, scan);
+        } else if (!checkpoints.deferUnlessStored(memberId, scope, mapVersion, () -> handleRequest(memberId, scope))) {
+            scan = new HeaderScan(
+                    scope,
+                    ResyncSummary.newBuilder()
+                            .setRunId(scope.getRunId())
+                            .setShardMapVersion(mapVersion)
+                            .setIsDiskVerified(isDiskVerified));
+            scansByMemberId.put(memberId, scan);
+            continueScan(memberId, scan, StoreKeys.createShardKey(0));
+        }
+    }
+
+    private void continueScan(int memberId, HeaderScan scan, ByteString startKey) {
+        if (startKey.isEmpty()) {
+            scan.isFinished = true;
+            scan.reply.setShards(ByteString.copyFrom(scan.shards.toByteArray()));
+            sendReply(memberId, scan);
+        } else {
+            context.runtime()
+                    .queryStore(
+                            snapshot -> scanHeaders(snapshot, scan, startKey),
+                            nextKey -> continueScan(memberId, scan, nextKey));
+        }
+    }
+
+    /** Returns the key at which the next job starts, or an empty key after the last header. */
+    private static ByteString scanHeaders(StoreSnapshot snapshot, HeaderScan scan, ByteString startKey) {
+        ByteString[] nextKey = {ByteString.EMPTY};
+        int[] headerCount = {0};
+        snapshot.scanRange(Table.HEADERS, startKey, StoreKeys.GROUP_END, false, (key, value) -> {
+            if (++headerCount[0] > MAX_HEADERS_PER_JOB) {
+                nextKey[0] = key;
+                return false;
+            }
+            int shard = StoreKeys.parseShard(key);
+            if (!scan.shards.get(shard)
+                    && isInScope(StoredMessages.parseMessage(GroupHeader.parser(), value), scan.scope)) {
+                scan.shards.set(shard);
+            }
+            return true;
+        });
+        return nextKey[0];
+    }
+
+    private void sendReply(int memberId, HeaderScan scan) {
+        sender.sendMessage(
+                memberId, Lane.CONTROL, MembershipMessage.newBuilder().setResyncSummary(scan.reply));
+    }
+}

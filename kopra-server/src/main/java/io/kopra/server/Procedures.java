@@ -3,7 +3,8 @@ package io.kopra.server;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
-import io.kopra.core.transaction.ProcedureBusyException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.core.transaction.ProcedureAbortedException;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -75,8 +76,10 @@ final class Procedures {
         @Override
         public ByteString execute(Transaction transaction, ByteString argument) {
             if (!callPermits.tryAcquire()) {
-                throw new ProcedureBusyException("%d earlier calls of procedure '%s' have not returned"
-                        .formatted(MAX_CONCURRENT_CALLS, getName()));
+                throw new ProcedureAbortedException(
+                        ErrorCode.OVERLOADED,
+                        "%d earlier calls of procedure '%s' have not returned"
+                                .formatted(MAX_CONCURRENT_CALLS, getName()));
             }
             try {
                 return delegate.execute(transaction, argument);

@@ -8,7 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
-import io.kopra.core.transaction.ProcedureBusyException;
+import io.kopra.core.transaction.ProcedureAbortedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +81,7 @@ class ProceduresTest {
             }
             started.await();
             assertThatThrownBy(() -> procedure.execute(null, ByteString.EMPTY))
-                    .isInstanceOf(ProcedureBusyException.class)
+                    .isInstanceOf(ProcedureAbortedException.class)
                     .hasMessageContaining("have not returned");
             released.countDown();
         }

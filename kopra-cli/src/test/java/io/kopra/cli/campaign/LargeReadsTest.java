@@ -1,6 +1,7 @@
 package io.kopra.cli.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.ConditionalWriteBuilder;
@@ -12,14 +13,18 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import io.kopra.cli.cluster.ClusterOptions;
 import io.kopra.cli.cluster.OwnedCluster;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -59,6 +64,30 @@ class LargeReadsTest {
         ReadRequest read = createRead(VALUE_COUNT).build();
         awaitCalls(500, () -> client.getAsyncClient().executeRead("reads", read, Duration.ofSeconds(1)));
         assertThat(client.executeRead("reads", read, TIMEOUT).getResultsCount()).isEqualTo(VALUE_COUNT);
+    }
+
+    @Test
+    void answersConcurrentScansOfManySmallRows() {
+        Writes.Builder writes = Writes.newBuilder();
+        IntStream.range(0, Limits.MAX_PAGE_ROWS)
+                .forEach(index -> writes.addMutations(
+                        Mutations.createPut(Key.fromElements(index).bytes(), VALUE.substring(0, 1))));
+        client.commitWrites("scans", writes.build(), TIMEOUT).requireCommitted();
+        Scan scan = Scan.newBuilder().setLimit(Limits.MAX_PAGE_ROWS).build();
+
+        List<CompletableFuture<Integer>> rowCounts = Stream.generate(() -> client.getAsyncClient()
+                        .scanPage("scans", scan, ReadMode.CURRENT, TIMEOUT)
+                        .thenApply(response -> response.getResults(0).getRowsCount()))
+                .limit(64)
+                .toList();
+
+        assertThat(rowCounts).map(CompletableFuture::join).containsOnly(Limits.MAX_PAGE_ROWS);
+        ReadRequest manyScans = ReadRequest.newBuilder()
+                .addAllQueries(Collections.nCopies(
+                        100, Query.newBuilder().setScan(scan).build()))
+                .build();
+        assertThatThrownBy(() -> client.executeRead("scans", manyScans, TIMEOUT))
+                .hasMessageContainingAll("LIMIT_EXCEEDED", "limit of " + Limits.MAX_READ_MEMORY_BYTES);
     }
 
     @Test

@@ -70,24 +70,25 @@ public final class JobQueue {
             if (waiter.call().isDone()) {
                 freePermits.release();
             } else {
-                waiter.permit().isHeld = true;
+                waiter.permit().setHeld(true);
                 waiter.onGranted().run();
             }
         }
         isGranting = false;
     }
 
-    /** The permit of one job. It passes between the event loop and a worker together with that job. */
+    /** The permit of one job. Only the event loop waits for it and releases it. */
     public final class Permit {
         private boolean isHeld;
+        private boolean isClosed;
 
-        public boolean isHeld() {
+        public synchronized boolean isHeld() {
             return isHeld;
         }
 
         /** Returns whether the permit is held now. It never overtakes a waiter. A worker may call this. */
-        public boolean tryAcquire() {
-            isHeld = isHeld || (waiterCount.get() == 0 && freePermits.tryAcquire());
+        public synchronized boolean tryAcquire() {
+            isHeld = isHeld || (!isClosed && waiterCount.get() == 0 && freePermits.tryAcquire());
             return isHeld;
         }
 
@@ -111,11 +112,25 @@ public final class JobQueue {
 
         /** Does nothing unless the permit is held. */
         public void release() {
-            if (isHeld) {
-                isHeld = false;
+            if (setHeld(false)) {
                 freePermits.release();
                 grantPermits();
             }
+        }
+
+        /** Releases the permit for good, even if its job is still running. */
+        public void close() {
+            synchronized (this) {
+                isClosed = true;
+            }
+            release();
+        }
+
+        /** Returns the previous value. */
+        private synchronized boolean setHeld(boolean isHeld) {
+            boolean wasHeld = this.isHeld;
+            this.isHeld = isHeld;
+            return wasHeld;
         }
     }
 }

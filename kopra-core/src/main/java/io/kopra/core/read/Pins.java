@@ -1,16 +1,18 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.RowReader;
 import io.kopra.core.NodeContext;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -19,7 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The positions that read-only transactions hold. Each is a snapshot of the store, so it costs writes nothing. */
 final class Pins {
-    private static final int MAX_PINS = 4096;
+    static final int MAX_PINS = 4096;
+
+    /** A connection gets a pin only while it leaves this many free for each that it has, so it holds 1,024 at most. */
+    private static final int FREE_PINS_PER_OWNED_PIN = 3;
+
+    /** The time that a client has to continue on a new connection, unless other clients need the pin's slot. */
+    private static final long RECONNECT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
     private static final int SMALL_EFFECTS_BYTES = 64 << 10;
     private static final int SITE_BITS = 3;
@@ -32,17 +41,26 @@ final class Pins {
         private final StoreSnapshot snapshot;
         private final ByteString groupKey;
         private final List<ByteString> unwrittenEffects;
+        private final long id;
         private long expiryNanos;
+        /** The connection that used the pin last, or 0 if that one is closed or the node itself did. */
+        private long connectionId;
         /** The reads in progress, plus one while the pin is in the table. */
         private int referenceCount = 1;
 
-        private Pin(Replica replica, long position, StoreSnapshot snapshot) {
+        private Pin(long id, Replica replica, long position, StoreSnapshot snapshot) {
+            this.id = id;
             this.snapshot = snapshot;
             groupId = replica.getGroupId();
             this.position = position;
             state = replica.getState();
             groupKey = replica.createGroupKey();
             unwrittenEffects = replica.copyUnwrittenEffects();
+        }
+
+        /** Each read of the pin decodes its effects. */
+        boolean hasLargeEffects() {
+            return countBytes(unwrittenEffects) > SMALL_EFFECTS_BYTES;
         }
 
         private void releaseReference() {
@@ -54,6 +72,8 @@ final class Pins {
 
     private final NodeContext context;
     private final Map<Long, Pin> pins = new LinkedHashMap<>();
+    private final Map<Long, Integer> pinCountsByConnection = new HashMap<>();
+    private final LinkedHashSet<Long> disconnectedPinIds = new LinkedHashSet<>();
 
     private final long maxEffectsBytes;
     private long effectsBytes;
@@ -69,12 +89,19 @@ final class Pins {
         return (int) (pinId & ((1 << SITE_BITS) - 1));
     }
 
-    /** A replica's effects reach the store within milliseconds, so a read that they fail succeeds when it is repeated. */
-    boolean hasRoomFor(Replica replica) {
+    /**
+     * Returns whether the connection may pin the replica, and releases pins of closed connections as needed for that. A
+     * replica's effects reach the store within milliseconds, so a read that they fail succeeds when it is repeated.
+     */
+    boolean tryMakeRoom(Replica replica, long connectionId) {
+        int maxPinCount = MAX_PINS - FREE_PINS_PER_OWNED_PIN * pinCountsByConnection.getOrDefault(connectionId, 0);
+        while (pins.size() >= maxPinCount && !disconnectedPinIds.isEmpty()) {
+            releasePin(disconnectedPinIds.getFirst());
+        }
         long addedBytes = countBytes(replica.copyUnwrittenEffects());
         // One large transaction must not use up the room for the groups that always have small unwritten effects.
         long maxBytes = addedBytes <= SMALL_EFFECTS_BYTES ? maxEffectsBytes : maxEffectsBytes / 2;
-        return pins.size() < MAX_PINS && (addedBytes == 0 || effectsBytes + addedBytes <= maxBytes);
+        return pins.size() < maxPinCount && (addedBytes == 0 || effectsBytes + addedBytes <= maxBytes);
     }
 
     private static long countBytes(List<ByteString> effects) {
@@ -82,13 +109,14 @@ final class Pins {
     }
 
     /** Pins the replica's commit position, and returns the pin's id. */
-    long createPin(Replica replica) {
+    long createPin(Replica replica, long connectionId) {
         long pinId = context.runtime().environment().random().nextLong(1, 1L << 50) << SITE_BITS | context.getSite();
         Pin pin = new Pin(
+                pinId,
                 replica,
                 context.getClientPosition(replica),
                 context.runtime().environment().storage().acquireSnapshot());
-        pin.expiryNanos = context.getNowNanos() + IDLE_TIMEOUT_NANOS;
+        assignPin(pin, connectionId, IDLE_TIMEOUT_NANOS);
         pins.put(pinId, pin);
         effectsBytes += countBytes(pin.unwrittenEffects);
         return pinId;
@@ -100,8 +128,27 @@ final class Pins {
         return pin != null && pin.groupId.equals(groupId) ? pin : null;
     }
 
-    <T> void queryPin(Pin pin, Function<RowReader, T> query, Consumer<T> onResult) {
-        pin.expiryNanos = context.getNowNanos() + IDLE_TIMEOUT_NANOS;
+    /** Moves the pin to the connection of {@code call}, or records that its connection has closed. */
+    void recordUse(Pin pin, Call call) {
+        if (!call.getIsConnectionClosed()) {
+            assignPin(pin, call.getConnectionId(), IDLE_TIMEOUT_NANOS);
+        } else if (pin.connectionId == call.getConnectionId()) {
+            assignPin(pin, 0, RECONNECT_TIMEOUT_NANOS);
+            disconnectedPinIds.add(pin.id);
+        }
+    }
+
+    private void assignPin(Pin pin, long connectionId, long timeoutNanos) {
+        pinCountsByConnection.computeIfPresent(pin.connectionId, (_, count) -> count == 1 ? null : count - 1);
+        if (connectionId != 0) {
+            pinCountsByConnection.merge(connectionId, 1, Integer::sum);
+        }
+        disconnectedPinIds.remove(pin.id);
+        pin.connectionId = connectionId;
+        pin.expiryNanos = context.getNowNanos() + timeoutNanos;
+    }
+
+    <T> void queryPin(Pin pin, Function<RowView, T> query, Consumer<T> onResult) {
         pin.referenceCount++;
         RowView rows = new RowView(pin.snapshot, pin.groupKey, new RowOverlay(new ArrayList<>(pin.unwrittenEffects)));
         context.runtime().environment().workers().submitJob(() -> query.apply(rows), result -> {
@@ -113,6 +160,7 @@ final class Pins {
     void releasePin(long pinId) {
         Pin pin = pins.remove(pinId);
         if (pin != null) {
+            assignPin(pin, 0, 0);
             effectsBytes -= countBytes(pin.unwrittenEffects);
             pin.releaseReference();
         }

@@ -1,19 +1,16 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.proto.Response;
 import io.kopra.core.NodeContext;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
-import io.kopra.core.routing.PendingCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the reads of groups with many unwritten effects. A read must decode those effects, so such a group has one job at
@@ -30,12 +27,12 @@ final class ReadBatcher {
 
     /** Starts a read at the replica's commit position. */
     interface ReadStarter {
-        /** Returns the part that runs on a worker, or null if {@code call} has been answered or passed on. */
-        ReadService.@Nullable RowQuery startRead(Replica replica, PendingCall call);
+        /** Returns whether {@code job} must run, or false if its call has been answered or passed on. */
+        boolean startRead(Replica replica, ReadJob job);
     }
 
     private static final class Batch {
-        final ArrayDeque<PendingCall> waitingCalls = new ArrayDeque<>();
+        final ArrayDeque<ReadJob> waitingJobs = new ArrayDeque<>();
         RowOverlay overlay = new RowOverlay(new ArrayList<>());
         /** The replica's count of applied effects when {@link #overlay} was last extended. */
         long appliedEffectsCount;
@@ -52,35 +49,62 @@ final class ReadBatcher {
         this.starter = starter;
     }
 
-    /** Answers {@code call} at the replica's commit position, or at a later one. */
-    void executeRead(Replica replica, PendingCall call) {
-        if (!replica.exceedsUnwrittenEffects(MAX_UNSHARED_EFFECTS, MAX_UNSHARED_BYTES)) {
-            ReadService.RowQuery query = starter.startRead(replica, call);
-            if (query != null) {
-                submitQuery(query, context.replicas().openRowView(replica));
+    /** Answers the call of {@code job} at the replica's commit position, or at a later one. */
+    void executeRead(Replica replica, ReadJob job) {
+        job.getCall().markExecuting();
+        if (job.isLarge() || !replica.exceedsUnwrittenEffects(MAX_UNSHARED_EFFECTS, MAX_UNSHARED_BYTES)) {
+            if (!job.getPermit().tryAcquire()) {
+                long position = replica.getCommitPosition();
+                job.getPermit().awaitGrant(job.getCall(), () -> resumeRead(job, position));
+            } else if (starter.startRead(replica, job)) {
+                submitJob(replica, job);
+            } else {
+                job.releasePermits();
             }
             return;
         }
+        // The group's one job bounds these reads, and permits that waited for it would be lost to other groups.
+        job.releasePermits();
         Batch batch = batches.findState(replica);
         if (batch == null) {
             batch = new Batch();
             batches.putState(replica, batch);
         }
-        batch.waitingCalls.add(call);
+        batch.waitingJobs.add(job);
         startJob(replica, batch);
     }
 
-    private void submitQuery(ReadService.RowQuery query, RowView rows) {
-        Supplier<Response> job = () -> {
+    /** Continues a read that has waited since {@code position}. The replica may have been evicted or dropped since. */
+    private void resumeRead(ReadJob job, long position) {
+        context.replicas().withReplica(job.getCall().getRequest().getGroupId(), replica -> {
+            if (context.findVoters(replica) != null && replica.getCommitPosition() >= position) {
+                executeRead(replica, job);
+            } else {
+                job.releasePermits();
+                job.getCall().routeAgain();
+            }
+        });
+    }
+
+    private void submitJob(Replica replica, ReadJob job) {
+        long position = replica.getCommitPosition();
+        RowView rows = context.replicas().openRowView(replica);
+        Supplier<ReadJob> execution = () -> {
             try (rows) {
-                return query.executeQueries(rows);
+                return job.executeQueries(rows);
             }
         };
         Workers workers = context.runtime().environment().workers();
-        if (query.isShort(rows)) {
-            workers.submitShortJob(job, query::sendResponse);
+        if (job.isShort(rows)) {
+            workers.submitShortJob(execution, _ -> finishJob(job, position));
         } else {
-            workers.submitJob(job, query::sendResponse);
+            workers.submitJob(execution, _ -> finishJob(job, position));
+        }
+    }
+
+    private void finishJob(ReadJob job, long position) {
+        if (!job.finishAttempt()) {
+            resumeRead(job, position);
         }
     }
 
@@ -90,25 +114,23 @@ final class ReadBatcher {
         }
         // Set first, because answering a call can submit another read.
         batch.isJobRunning = true;
-        List<ReadService.RowQuery> queries = new ArrayList<>();
-        while (!batch.waitingCalls.isEmpty() && queries.size() < MAX_READS_PER_JOB) {
-            PendingCall call = batch.waitingCalls.remove();
-            ReadService.RowQuery query = call.isDone() ? null : starter.startRead(replica, call);
-            if (query != null) {
-                queries.add(query);
+        List<ReadJob> jobs = new ArrayList<>();
+        while (!batch.waitingJobs.isEmpty() && jobs.size() < MAX_READS_PER_JOB) {
+            ReadJob job = batch.waitingJobs.remove();
+            if (!job.getCall().isDone() && starter.startRead(replica, job)) {
+                jobs.add(job);
             }
         }
-        if (queries.isEmpty()) {
+        if (jobs.isEmpty()) {
             batch.isJobRunning = false;
             return;
         }
         extendOverlay(replica, batch);
         RowView rows = new RowView(
                 context.runtime().environment().storage().acquireSnapshot(), replica.createGroupKey(), batch.overlay);
-        context.runtime().environment().workers().submitJob(() -> executeQueries(rows, queries), responses -> {
-            for (int index = 0; index < queries.size(); index++) {
-                queries.get(index).sendResponse(responses.get(index));
-            }
+        long position = replica.getCommitPosition();
+        context.runtime().environment().workers().submitJob(() -> executeJobs(rows, jobs), _ -> {
+            jobs.forEach(job -> finishJob(job, position));
             batch.isJobRunning = false;
             startJob(replica, batch);
         });
@@ -126,9 +148,10 @@ final class ReadBatcher {
         }
     }
 
-    private static List<Response> executeQueries(RowView rows, List<ReadService.RowQuery> queries) {
+    private static List<ReadJob> executeJobs(RowView rows, List<ReadJob> jobs) {
         try (rows) {
-            return queries.stream().map(query -> query.executeQueries(rows)).toList();
+            jobs.forEach(job -> job.executeQueries(rows));
+            return jobs;
         }
     }
 

@@ -1,7 +1,6 @@
 package io.kopra.core.read;
 
 import io.kopra.api.KopraException;
-import io.kopra.api.RowReader;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
@@ -10,21 +9,23 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.NodeContext;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.execution.JobQueue;
+import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.paxos.LeaderChoice;
-import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.SiteSets;
-import io.kopra.core.transaction.QueryExecutor;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a read from the local rows if its consistency allows, and otherwise passes it to a site that can. */
 public final class ReadService {
+    private static final int MIN_SMALL_READ_PERMITS = 64;
+    private static final int MAX_SMALL_READ_PERMITS = 256;
+
     private final NodeContext context;
     private final CurrentReads currentReads;
     private final LeaderChoice leaderChoice;
@@ -33,7 +34,8 @@ public final class ReadService {
     private final ReaderPromotion promotion;
     private final Pins pins;
     private final ReadBatcher batcher;
-    private final ResultBudget resultBudget;
+    private final JobQueue smallReads;
+    private final JobQueue largeReads;
 
     public ReadService(
             NodeContext context,
@@ -50,7 +52,10 @@ public final class ReadService {
         this.promotion = promotion;
         long maxBytes = context.runtime().settings().capacity().maxBufferedBytes() / 2;
         pins = new Pins(context, maxBytes);
-        resultBudget = new ResultBudget(maxBytes);
+        smallReads = new JobQueue(
+                "reads",
+                Math.clamp(maxBytes / MeteredReader.SMALL_JOB_BYTES, MIN_SMALL_READ_PERMITS, MAX_SMALL_READ_PERMITS));
+        largeReads = JobQueue.createForLargeJobs("large reads", context.runtime());
         batcher = new ReadBatcher(context, this::startRead);
     }
 
@@ -60,9 +65,9 @@ public final class ReadService {
         boolean hasPosition = consistency == Consistency.AT_LEAST || consistency == Consistency.EXACT;
         boolean isReached = hasPosition && hasReachedPosition(replica, read.getPosition());
         if (consistency == Consistency.PINNED) {
-            servePinnedRead(voters, call);
+            servePinnedRead(voters, createJob(call));
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
-            batcher.executeRead(replica, call);
+            batcher.executeRead(replica, createJob(call));
         } else if (consistency == Consistency.SNAPSHOT) {
             forwarder.forwardToFullSite(call, voters, replica.getState().getPlacement());
         } else {
@@ -103,7 +108,7 @@ public final class ReadService {
                 return;
             }
         }
-        currentReads.awaitCurrent(replica, voters, call, () -> batcher.executeRead(replica, call));
+        currentReads.awaitCurrent(replica, voters, call, () -> batcher.executeRead(replica, createJob(call)));
     }
 
     private void forwardRead(Replica replica, VoterSet voters, PendingCall call, int site) {
@@ -115,31 +120,37 @@ public final class ReadService {
         }
     }
 
-    private @Nullable RowQuery startRead(Replica replica, PendingCall call) {
+    private ReadJob createJob(PendingCall call) {
+        return new ReadJob(call, pins, smallReads, largeReads);
+    }
+
+    private boolean startRead(Replica replica, ReadJob job) {
+        PendingCall call = job.getCall();
         if (!replica.hasRows()) {
             call.routeAgain();
-            return null;
+            return false;
         }
         ReadRequest read = call.getRequest().getRead();
         long position = context.getClientPosition(replica);
+        long connectionId = call.getCall().getConnectionId();
         Response.Builder response = Response.newBuilder().setPosition(position);
-        RequestError error = checkRead(read, replica);
+        RequestError error = checkRead(read, connectionId, replica);
         if (error != null) {
             call.sendResponse(response.setError(error).build());
-            return null;
+            return false;
         }
         if (read.getCreatesPin()) {
-            response.setPinId(pins.createPin(replica));
+            response.setPinId(pins.createPin(replica, connectionId));
         }
         if (read.getQueriesCount() == 0) {
             call.sendResponse(response.build());
-            return null;
+            return false;
         }
-        call.markExecuting();
-        return new RowQuery(call, replica.getState(), response);
+        job.prepareAttempt(replica.getState(), response.build());
+        return true;
     }
 
-    private @Nullable RequestError checkRead(ReadRequest read, Replica replica) {
+    private @Nullable RequestError checkRead(ReadRequest read, long connectionId, Replica replica) {
         long position = context.getClientPosition(replica);
         if (read.getConsistency() == Consistency.EXACT && position != read.getPosition()) {
             return KopraException.createError(
@@ -152,25 +163,26 @@ public final class ReadService {
                     "Position %s is beyond the group's latest, %d"
                             .formatted(Long.toUnsignedString(read.getPosition()), position));
         }
-        if (read.getCreatesPin() && !pins.hasRoomFor(replica)) {
-            return KopraException.createError(ErrorCode.OVERLOADED, "The node holds too many read-only transactions");
+        if (read.getCreatesPin() && !pins.tryMakeRoom(replica, connectionId)) {
+            return KopraException.createError(
+                    ErrorCode.OVERLOADED,
+                    "The node holds too many read-only transactions, in total or for this connection");
         }
         return null;
     }
 
-    private void servePinnedRead(VoterSet voters, PendingCall call) {
+    private void servePinnedRead(VoterSet voters, ReadJob job) {
+        PendingCall call = job.getCall();
         ReadRequest read = call.getRequest().getRead();
         int site = Pins.getPinSite(read.getPinId());
         Pins.Pin pin = pins.findPin(read.getPinId(), call.getRequest().getGroupId());
         if (pin != null) {
-            Response.Builder response =
-                    Response.newBuilder().setPosition(pin.position).setPinId(read.getPinId());
-            RowQuery query = new RowQuery(call, pin.state, response);
-            pins.queryPin(pin, query::executeQueries, query::sendResponse);
-            if (read.getReleasesPin()) {
-                pins.releasePin(read.getPinId());
-            }
-        } else if (site == context.getSite() || site >= voters.getSiteCount()) {
+            pins.recordUse(pin, call.getCall());
+            queryPin(voters, pin, job);
+            return;
+        }
+        job.releasePermits();
+        if (site == context.getSite() || site >= voters.getSiteCount()) {
             call.sendError(
                     ErrorCode.POSITION_TOO_OLD,
                     "Pin %d has expired, or its node has restarted".formatted(read.getPinId()));
@@ -184,44 +196,36 @@ public final class ReadService {
         }
     }
 
-    /** The queries of one read, which run on a worker. */
-    final class RowQuery {
-        private final PendingCall call;
-        private final GroupState state;
-        private final Response.Builder response;
-        private final ResultBudget.Reservation reservation = resultBudget.createReservation();
-
-        RowQuery(PendingCall call, GroupState state, Response.Builder response) {
-            this.call = call;
-            this.state = state;
-            this.response = response;
+    private void queryPin(VoterSet voters, Pins.Pin pin, ReadJob job) {
+        PendingCall call = job.getCall();
+        ReadRequest read = call.getRequest().getRead();
+        Response header = Response.newBuilder()
+                .setPosition(pin.position)
+                .setPinId(read.getPinId())
+                .build();
+        if (pin.hasLargeEffects()) {
+            job.markLarge();
         }
-
-        boolean isShort(RowView rows) {
-            return QueryExecutor.areCachedGets(call.getRequest().getRead().getQueriesList(), state, rows::isCached);
+        if (read.getQueriesCount() == 0) {
+            releasePinIfRequested(read);
+            call.sendResponse(header);
+        } else if (job.getPermit().tryAcquire()) {
+            job.prepareAttempt(pin.state, header);
+            pins.queryPin(pin, job::executeQueries, _ -> {
+                if (job.finishAttempt()) {
+                    releasePinIfRequested(read);
+                } else {
+                    servePinnedRead(voters, job);
+                }
+            });
+        } else {
+            job.getPermit().awaitGrant(call, () -> servePinnedRead(voters, job));
         }
+    }
 
-        Response executeQueries(RowReader rows) {
-            try {
-                reservation.checkRoom();
-                return response.addAllResults(QueryExecutor.executeQueries(
-                                call.getRequest().getRead().getQueriesList(), state, rows, reservation::reserveBytes))
-                        .build();
-            } catch (KopraException e) {
-                return response.setError(e.getError()).build();
-            }
-        }
-
-        void sendResponse(Response result) {
-            reservation.releaseBytes();
-            ReadRequest read = call.getRequest().getRead();
-            if (read.getCreatesPin() && read.getPinId() == 0 && (result.hasError() || call.isDone())) {
-                // The client does not use the pin of a failed read, so it would never release it.
-                pins.releasePin(result.getPinId());
-                call.sendResponse(result.toBuilder().clearPinId().build());
-            } else {
-                call.sendResponse(result);
-            }
+    private void releasePinIfRequested(ReadRequest read) {
+        if (read.getReleasesPin()) {
+            pins.releasePin(read.getPinId());
         }
     }
 
@@ -229,5 +233,7 @@ public final class ReadService {
     public void releaseIdleState() {
         pins.expirePins();
         batcher.removeIdleBatches();
+        smallReads.removeExpiredWaiters();
+        largeReads.removeExpiredWaiters();
     }
 }

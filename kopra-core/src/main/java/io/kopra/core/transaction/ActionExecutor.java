@@ -52,7 +52,14 @@ final class ActionExecutor {
     private ByteString callProcedure(ProcedureCall call, String groupId, Authority authority, EntryBuilder entry) {
         long position = entry.getContext().getClientPosition();
         return applyResult(
-                procedureRunner.runProcedure(call, groupId, position, entry.getUserRows()), authority, entry);
+                procedureRunner.runProcedure(
+                        call,
+                        groupId,
+                        position,
+                        entry.getUserRows(),
+                        entry.getContext().action().control()),
+                authority,
+                entry);
     }
 
     private static ByteString executeConditionalWrite(

@@ -54,7 +54,8 @@ final class EntryBuilder {
     }
 
     RowReader getUserRows() {
-        return new RowSpaceReader(RowSpace.getUserSpace(context.state()), context.rows());
+        return new RowSpaceReader(
+                RowSpace.getUserSpace(context.state()), context.action().meteredRows());
     }
 
     void addMutation(Mutation storedMutation) {

@@ -54,9 +54,8 @@ public final class Evaluator {
     public Evaluation evaluateCall(Call call, EvaluationContext context) {
         try {
             return decideCall(call, context, null);
-        } catch (ProcedureBusyException exception) {
-            return createAnswer(
-                    context, KopraException.createError(ErrorCode.OVERLOADED, String.valueOf(exception.getMessage())));
+        } catch (ProcedureAbortedException exception) {
+            return createAnswer(context, exception.getError());
         }
     }
 

@@ -5,12 +5,14 @@ import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Procedure;
+import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.InvariantViolationError;
+import io.kopra.core.execution.LargeJobException;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,8 @@ final class ProcedureRunner {
     }
 
     /** Throws {@link KopraException} to refuse the call. */
-    ActionResult runProcedure(ProcedureCall call, String groupId, long position, RowReader userRows) {
+    ActionResult runProcedure(
+            ProcedureCall call, String groupId, long position, RowReader userRows, CallControl control) {
         Procedure procedure = procedures.get(call.getName());
         if (procedure == null) {
             throw new KopraException(
@@ -37,8 +40,14 @@ final class ProcedureRunner {
         BufferedTransaction transaction = new BufferedTransaction(groupId, position, rows);
         ByteString result;
         try {
-            result = procedure.execute(transaction, call.getArgument());
-        } catch (InvariantViolationError | ProcedureBusyException exception) {
+            result = procedure instanceof ControlledProcedure controlled
+                    ? controlled.executeCall(transaction, call.getArgument(), control)
+                    : procedure.execute(transaction, call.getArgument());
+        } catch (InvariantViolationError
+                | ProcedureAbortedException
+                | IsolationRequiredException
+                | ProcedureRefusedException exception) {
+            rows.checkNoFailure();
             throw exception;
         } catch (Throwable failure) {
             rows.checkNoFailure();
@@ -68,7 +77,7 @@ final class ProcedureRunner {
         return new KopraException(code, "Procedure '" + procedureName + "' threw " + description);
     }
 
-    /** Remembers a failure of the store, which the procedure may catch. */
+    /** Remembers a failure of the store or a restart of the job, which the procedure may catch. */
     private static final class FailureRecordingReader implements RowReader {
         private final RowReader rows;
         private @Nullable Throwable storeFailure;
@@ -88,6 +97,9 @@ final class ProcedureRunner {
         }
 
         void checkNoFailure() {
+            if (storeFailure instanceof LargeJobException restart) {
+                throw restart;
+            }
             if (storeFailure != null) {
                 throw new InvariantViolationError("A store read failed inside a procedure", storeFailure);
             }
@@ -96,11 +108,13 @@ final class ProcedureRunner {
         private <T extends @Nullable Object> T recordFailure(Supplier<T> read) {
             try {
                 return read.get();
+            } catch (KopraException exceededLimit) {
+                throw exceededLimit;
             } catch (StackOverflowError | OutOfMemoryError exhaustion) {
                 // A runaway procedure exhausts its stack or the heap at any call, this one included.
                 throw exhaustion;
             } catch (RuntimeException | Error failure) {
-                storeFailure = failure;
+                storeFailure = storeFailure == null ? failure : storeFailure;
                 throw failure;
             }
         }

@@ -14,7 +14,6 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Executes the validated queries of a read request. It may run on any thread. */
@@ -25,11 +24,8 @@ public final class QueryExecutor {
 
     /**
      * Throws {@link io.kopra.api.KopraException} if several results together exceed {@link Limits#MAX_READ_BYTES}.
-     *
-     * @param onResultBytes receives the size of the results so far after each query, and may throw to end the read
      */
-    public static List<QueryResult> executeQueries(
-            List<Query> queries, GroupState state, RowReader allRowSpaces, LongConsumer onResultBytes) {
+    public static List<QueryResult> executeQueries(List<Query> queries, GroupState state, RowReader allRowSpaces) {
         RowReader userRows = new RowSpaceReader(RowSpace.getUserSpace(state), allRowSpaces);
         List<QueryResult> results = new ArrayList<>(queries.size());
         long encodedBytes = 0;
@@ -45,7 +41,6 @@ public final class QueryExecutor {
             };
             results.add(result);
             encodedBytes += result.hasValue() ? result.getValue().size() : result.getSerializedSize();
-            onResultBytes.accept(encodedBytes);
             // One page is always returned, so that a dead letter of the largest size can be read.
             if (queries.size() > 1) {
                 Limits.checkLimit("Read result size in bytes", encodedBytes, Limits.MAX_READ_BYTES);

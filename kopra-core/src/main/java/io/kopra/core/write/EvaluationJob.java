@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.environment.ThreadClock;
+import io.kopra.core.execution.JobQueue;
+import io.kopra.core.execution.LargeJobException;
+import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
@@ -12,9 +15,11 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.PendingCall;
+import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.Evaluation;
 import io.kopra.core.transaction.EvaluationContext;
 import io.kopra.core.transaction.Evaluator;
+import io.kopra.core.transaction.IsolationRequiredException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +37,10 @@ final class EvaluationJob {
      *
      * @param extendedCall the call, with the delivery receipts that ride on it
      * @param refusal set if the leader has already decided against the write
+     * @param isSuspected see {@link CallControl#isSuspected}
      */
     record Input(
-            PendingCall call, Call extendedCall, @Nullable RequestError refusal) {}
+            PendingCall call, Call extendedCall, @Nullable RequestError refusal, boolean isSuspected) {}
 
     /** {@code isStalled} says that the node is at fault, and not the write. */
     record OverdueInput(int index, boolean isStalled) {}
@@ -45,6 +51,7 @@ final class EvaluationJob {
     private final RowOverlay overlay;
     private final EvaluationContext start;
     private final long maxBytes;
+    private final JobQueue.Permit largeJobPermit;
     private final Result[] results;
 
     private @Nullable ThreadClock workerClock;
@@ -53,6 +60,12 @@ final class EvaluationJob {
     private volatile int resultCount = -1;
 
     private volatile boolean isAbandoned;
+
+    /** A slow job ends after its current call, so that its results commit and calls past their deadline are dropped. */
+    private volatile boolean isEndingEarly;
+
+    private volatile @Nullable CallControl runningCall;
+    private @Nullable PendingCall largeCall;
 
     // Used by the event loop only.
     boolean isFinished;
@@ -66,13 +79,15 @@ final class EvaluationJob {
             RowView rows,
             RowOverlay overlay,
             EvaluationContext start,
-            long maxBytes) {
+            long maxBytes,
+            JobQueue.Permit largeJobPermit) {
         this.evaluator = evaluator;
         this.inputs = inputs;
         this.rows = rows;
         this.overlay = overlay;
         this.start = start;
         this.maxBytes = maxBytes;
+        this.largeJobPermit = largeJobPermit;
         results = new Result[inputs.size()];
     }
 
@@ -95,12 +110,31 @@ final class EvaluationJob {
                 }
                 results[index] = result;
                 resultCount = index + 1;
+                if (isEndingEarly) {
+                    break;
+                }
             }
+        } catch (LargeJobException _) {
+            largeCall = inputs.get(resultCount).call();
         }
+        runningCall = null;
         return this;
     }
 
     private Result evaluateCall(Input input, EvaluationContext context) {
+        try {
+            return attemptCall(input, context, new CallControl(input.isSuspected()));
+        } catch (IsolationRequiredException _) {
+            return attemptCall(input, context, new CallControl(true));
+        }
+    }
+
+    private Result attemptCall(Input input, EvaluationContext logEnd, CallControl control) {
+        runningCall = control;
+        if (isAbandoned) {
+            control.cancelCall();
+        }
+        EvaluationContext context = logEnd.withAction(new MeteredReader(rows, largeJobPermit), control);
         Call call = input.extendedCall();
         Evaluation evaluation = input.refusal() == null
                 ? evaluator.evaluateCall(call, context)
@@ -126,6 +160,28 @@ final class EvaluationJob {
         return inputs;
     }
 
+    /** Returns the call that ended the finished job because it needs a permit for large jobs, or null. */
+    @Nullable
+    PendingCall getLargeCall() {
+        return largeCall;
+    }
+
+    /** Returns the call whose procedure is running now, or null. */
+    @Nullable
+    PendingCall findRunningProcedureCall() {
+        int index = resultCount;
+        return runningCall != null
+                        && index >= 0
+                        && index < results.length
+                        && Evaluator.mayRunProcedure(inputs.get(index).extendedCall())
+                ? inputs.get(index).call()
+                : null;
+    }
+
+    void releasePermit() {
+        largeJobPermit.close();
+    }
+
     /** Returns the results so far, which are those of a prefix of the inputs. */
     List<Result> getResults() {
         return Arrays.asList(results).subList(0, Math.max(0, resultCount));
@@ -138,6 +194,7 @@ final class EvaluationJob {
         if (index < 0 || index == results.length) {
             return null;
         }
+        isEndingEarly = timer != null;
         if (timer == null || index != timedIndex) {
             timer = new EvaluationTimer(
                     requireNonNull(workerClock),
@@ -153,5 +210,9 @@ final class EvaluationJob {
 
     void abandonJob() {
         isAbandoned = true;
+        CallControl control = runningCall;
+        if (control != null) {
+            control.cancelCall();
+        }
     }
 }

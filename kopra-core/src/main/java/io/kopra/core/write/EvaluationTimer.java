@@ -7,8 +7,8 @@ import io.kopra.core.environment.ThreadClock;
  * for its own waits, and not for a node that is cold, saturated, paused or waiting for its disk
  * (journal/procedure-timeout.md).
  */
-final class EvaluationTimer {
-    enum Status {
+public final class EvaluationTimer {
+    public enum Status {
         RUNNING,
         /** The write's own time exceeds the timeout. */
         TIMED_OUT,
@@ -25,14 +25,14 @@ final class EvaluationTimer {
     private long stalledNanos;
 
     /** Only a procedure can time out: the size limits bound the work of every other write. */
-    EvaluationTimer(ThreadClock workerClock, boolean runsProcedure) {
+    public EvaluationTimer(ThreadClock workerClock, boolean runsProcedure) {
         this.runsProcedure = runsProcedure;
         this.workerClock = workerClock;
         lastCpuNanos = workerClock.getCpuNanos();
     }
 
     /** Accounts for one tick. A tick that is late, as after a pause of the process, still counts as {@code tickNanos}. */
-    Status sampleWorker(long tickNanos, long timeoutNanos) {
+    public Status sampleWorker(long tickNanos, long timeoutNanos) {
         long cpuNanos = workerClock.getCpuNanos();
         long addedNanos = workerClock.isBlockedByJob() ? tickNanos : cpuNanos - lastCpuNanos;
         lastCpuNanos = cpuNanos;

@@ -10,6 +10,8 @@ import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Workers;
+import io.kopra.core.execution.CrashSuspicion;
+import io.kopra.core.execution.JobQueue;
 import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.Replicator;
@@ -53,6 +55,8 @@ public final class WritePipeline {
     private final Evaluator evaluator;
     private final OutboxDispatcher outboxes;
     private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
+    private final JobQueue largeWrites;
+    private final CrashSuspicion crashSuspicion;
 
     public WritePipeline(
             NodeContext context,
@@ -69,6 +73,9 @@ public final class WritePipeline {
         this.policy = policy;
         this.evaluator = evaluator;
         this.outboxes = outboxes;
+        largeWrites = JobQueue.createForLargeJobs("large writes", context.runtime());
+        crashSuspicion = new CrashSuspicion(
+                context.topology(), context.runtime().environment().clock(), context.incarnation() > 1);
     }
 
     /** Queues a write for a group that this node should lead, and starts an election if it does not. */
@@ -114,11 +121,15 @@ public final class WritePipeline {
         }
         if (!isLeadingIn(replica, queue.ballot)) {
             queues.removeState(replica);
+            if (queue.job != null) {
+                releasePermitLater(queue.job);
+            }
             queue.abandonWrites();
             return;
         }
         VoterSet voters = context.getVoters(replica);
         if (queue.job != null && queue.job.isFinished) {
+            queue.largeCall = queue.job.getLargeCall();
             proposeResults(replica, queue, queue.job, queue.job.getResults());
         }
         sendReplies(replica, voters, queue);
@@ -146,9 +157,17 @@ public final class WritePipeline {
         if (maxBytes <= 0) {
             return;
         }
+        JobQueue.Permit permit = queue.grantedPermit == null ? largeWrites.createPermit() : queue.grantedPermit;
+        if (queue.needsLargePermit(queue.waitingCalls.element()) && !permit.tryAcquire()) {
+            awaitPermit(replica, queue, permit);
+            return;
+        }
         List<EvaluationJob.Input> inputs = new ArrayList<>(Math.min(queue.waitingCalls.size(), MAX_CALLS_PER_JOB));
-        Placement placement = takeInputs(replica, voters, queue, inputs);
+        Placement placement = takeInputs(replica, voters, queue, permit.isHeld(), inputs);
         if (inputs.isEmpty()) {
+            if (permit.isHeld()) {
+                context.runtime().timers().scheduleAfter(0, permit::release);
+            }
             return;
         }
         RowOverlay overlay = prepareOverlay(replica, queue);
@@ -161,14 +180,37 @@ public final class WritePipeline {
                 createState(replica, placement),
                 rows,
                 wallMillis);
-        EvaluationJob job = new EvaluationJob(evaluator, inputs, rows, overlay, start, maxBytes);
+        EvaluationJob job = new EvaluationJob(evaluator, inputs, rows, overlay, start, maxBytes, permit);
         queue.job = job;
+        queue.grantedPermit = null;
         submitJob(replica, job);
+    }
+
+    private void awaitPermit(Replica replica, WriteQueue queue, JobQueue.Permit permit) {
+        if (queue.permitWaiter != null && !queue.permitWaiter.isDone()) {
+            return;
+        }
+        queue.permitWaiter = queue.waitingCalls.element();
+        permit.awaitGrant(queue.permitWaiter, () -> {
+            queue.permitWaiter = null;
+            queue.grantedPermit = permit;
+            advanceWrites(replica);
+            if (queue.grantedPermit != null) {
+                queue.grantedPermit = null;
+                permit.release();
+            }
+        });
+    }
+
+    /** An abandoned job may never finish. The release starts other groups' jobs, so it must not nest in this group's step. */
+    private void releasePermitLater(EvaluationJob job) {
+        context.runtime().timers().scheduleAfter(0, job::releasePermit);
     }
 
     private void submitJob(Replica replica, EvaluationJob job) {
         Consumer<EvaluationJob> onFinished = _ -> {
             job.isFinished = true;
+            job.releasePermit();
             if (replica.isPinned()) {
                 context.replicas().markChanged(replica);
             }
@@ -184,13 +226,18 @@ public final class WritePipeline {
     }
 
     /** Moves the next run of waiting calls to {@code inputs}, and returns the placement that their entries get. */
-    private Placement takeInputs(Replica replica, VoterSet voters, WriteQueue queue, List<EvaluationJob.Input> inputs) {
+    private Placement takeInputs(
+            Replica replica,
+            VoterSet voters,
+            WriteQueue queue,
+            boolean hasLargePermit,
+            List<EvaluationJob.Input> inputs) {
         boolean hasSpace = !context.isDiskFull() && voters.hasWritableMajority(false);
         while (!queue.waitingCalls.isEmpty() && inputs.size() < MAX_CALLS_PER_JOB) {
             PendingCall call = queue.waitingCalls.element();
             CommitRequest commit = call.getRequest().getCommit();
             boolean setsPlacement = commit.hasSetPlacement() || call.getCall().hasPlacementRefresh();
-            if (setsPlacement && !inputs.isEmpty()) {
+            if ((setsPlacement && !inputs.isEmpty()) || (!hasLargePermit && queue.needsLargePermit(call))) {
                 break;
             }
             queue.waitingCalls.remove();
@@ -230,7 +277,8 @@ public final class WritePipeline {
 
     private void addInput(List<EvaluationJob.Input> inputs, PendingCall call, @Nullable RequestError refusal) {
         call.setMayTakeEffect(true);
-        inputs.add(new EvaluationJob.Input(call, outboxes.attachReceipts(call.getCall()), refusal));
+        inputs.add(new EvaluationJob.Input(
+                call, outboxes.attachReceipts(call.getCall()), refusal, crashSuspicion.isSuspected(call.getCall())));
     }
 
     private void proposePlacement(Replica replica, VoterSet voters, WriteQueue queue, PendingCall call) {
@@ -330,6 +378,7 @@ public final class WritePipeline {
 
     /** Abandons overdue procedures, and resumes the groups that wait for time or for the disk. Called once per tick. */
     public void retryWrites() {
+        crashSuspicion.observePeers();
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
         queues.visitStates((replica, queue) -> {
             EvaluationJob job = queue.job;
@@ -348,6 +397,7 @@ public final class WritePipeline {
             return;
         }
         job.abandonJob();
+        releasePermitLater(job);
         queue.overlay = null;
         proposeResults(replica, queue, job, job.getResults().subList(0, input.index()));
         PendingCall call = queue.waitingCalls.remove();

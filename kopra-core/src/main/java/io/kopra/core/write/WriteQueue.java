@@ -2,6 +2,8 @@ package io.kopra.core.write;
 
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.core.execution.JobQueue;
+import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.routing.PendingCall;
@@ -30,6 +32,22 @@ final class WriteQueue {
 
     @Nullable
     TurnQueue turns;
+
+    /** A call that turned out to read too much for a small job. */
+    @Nullable
+    PendingCall largeCall;
+    /** The call that waits in the node's queue of large writes. */
+    @Nullable
+    PendingCall permitWaiter;
+    /** Set from the grant until the next job takes it. */
+    JobQueue.@Nullable Permit grantedPermit;
+
+    boolean needsLargePermit(PendingCall call) {
+        return !call.isDone()
+                && (call.equals(largeCall)
+                        || call.getCall().getSerializedSize() + call.getCall().getExpansionBytes()
+                                > MeteredReader.SMALL_JOB_BYTES);
+    }
 
     boolean isIdle() {
         return waitingCalls.isEmpty() && replies.isEmpty() && job == null && (turns == null || turns.isIdle());
@@ -60,8 +78,13 @@ final class WriteQueue {
             turns.getWaiters().forEach(waiter -> unproposed.add(waiter.call()));
         }
         if (job != null) {
+            PendingCall runningCall = job.findRunningProcedureCall();
             job.abandonJob();
             requeueInputs(job.getInputs());
+            if (runningCall != null) {
+                // It may be what disabled this node, so the next leader must get it as a resend.
+                runningCall.sendError(ErrorCode.OUTCOME_UNKNOWN, "The leader changed while the procedure ran");
+            }
         }
         unproposed.addAll(waitingCalls);
         unproposed.forEach(PendingCall::routeAgain);

@@ -125,7 +125,7 @@ class EvaluatorTest {
     @Test
     void recordsNothingWhileTheProcedureIsBusy() {
         TestGroup group = new TestGroup((_, _) -> {
-            throw new ProcedureBusyException("busy");
+            throw new ProcedureAbortedException(ErrorCode.OVERLOADED, "busy");
         });
         Call.Builder delivery = createCall(createCommit()).toBuilder();
         delivery.getDeliveryBuilder()
@@ -179,10 +179,9 @@ class EvaluatorTest {
         TestGroup group = new TestGroup();
         group.submitCall(createCall(createPut("key", "x".repeat(Limits.MAX_VALUE_BYTES))));
         Query query = Query.newBuilder().setGet(KEY.bytes()).build();
-        assertThat(QueryExecutor.executeQueries(Collections.nCopies(16, query), group.state, group, _ -> {}))
+        assertThat(QueryExecutor.executeQueries(Collections.nCopies(16, query), group.state, group))
                 .hasSize(16);
-        assertThatThrownBy(
-                        () -> QueryExecutor.executeQueries(Collections.nCopies(17, query), group.state, group, _ -> {}))
+        assertThatThrownBy(() -> QueryExecutor.executeQueries(Collections.nCopies(17, query), group.state, group))
                 .hasMessageContaining("LIMIT_EXCEEDED");
     }
 

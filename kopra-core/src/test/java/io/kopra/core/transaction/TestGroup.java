@@ -92,8 +92,7 @@ public final class TestGroup implements RowReader {
     }
 
     public QueryResult executeQuery(Query.Builder query) {
-        return QueryExecutor.executeQueries(List.of(query.build()), state, this, _ -> {})
-                .getFirst();
+        return QueryExecutor.executeQueries(List.of(query.build()), state, this).getFirst();
     }
 
     /** Returns the user rows as {@code key=value}. */

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.1.0</version></parent>
+  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.2.0</version></parent>
   <artifactId>kopra-api</artifactId>
   <description>Public protocol, tuple keys, transactions and procedures</description>
 
@@ -18,6 +18,8 @@
   <build>
     <plugins>
       <plugin><groupId>io.github.ascopes</groupId><artifactId>protobuf-maven-plugin</artifactId></plugin>
+      <plugin><artifactId>maven-source-plugin</artifactId></plugin>
+      <plugin><artifactId>maven-javadoc-plugin</artifactId></plugin>
     </plugins>
   </build>
 </project>

@@ -6,6 +6,22 @@
       <source>src/main/resources/io/kopra/cli/cluster/jvm.properties</source>
       <outputDirectory>bin</outputDirectory>
     </file>
+    <!-- maven/ is a repository with the client library, its sources and its Javadoc. -->
+    <file>
+      <source>../pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra/${project.version}</outputDirectory>
+      <destName>kopra-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-api/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-api/${project.version}</outputDirectory>
+      <destName>kopra-api-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-client/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-client/${project.version}</outputDirectory>
+      <destName>kopra-client-${project.version}.pom</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -21,7 +37,27 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>CHANGELOG.md</include>
+        <include>journal/**</include>
+        <include>examples/*/**</include>
+        <include>kopra-api/src/main/proto/**</include>
+        <include>kopra-api/src/main/java/io/kopra/api/Limits.java</include>
       </includes>
+      <excludes>
+        <exclude>examples/run</exclude>
+        <exclude>**/target/**</exclude>
+        <exclude>**/node_modules/**</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-api/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-api/${project.version}</outputDirectory>
+      <includes><include>kopra-api-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-client/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-client/${project.version}</outputDirectory>
+      <includes><include>kopra-client-${project.version}*.jar</include></includes>
     </fileSet>
   </fileSets>
   <dependencySets>

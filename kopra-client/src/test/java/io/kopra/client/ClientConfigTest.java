@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.client.config.ConfigException;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +76,14 @@ class ClientConfigTest {
         assertThatThrownBy(() -> new KopraClient(loadText(VALID_TEXT)))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining("empty.pem");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"windows-1252", "UTF-16LE"})
+    void namesAnEncodingOtherThanUtf8(Charset charset) throws IOException {
+        Path file = Files.writeString(directory.resolve("client.yaml"), "# Zürich\n" + VALID_TEXT, charset);
+        assertThatThrownBy(() -> ClientConfig.loadFile(file))
+                .hasMessageContaining("client.yaml: the file is not UTF-8");
     }
 
     private ClientConfig loadText(String text) throws IOException {

@@ -3,6 +3,7 @@ package io.kopra.client.config;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,7 @@ import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.reader.ReaderException;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
@@ -55,6 +57,10 @@ public final class YamlNode {
         } catch (NoSuchFileException exception) {
             throw new ConfigException(file + ": no such file", exception);
         } catch (IOException | YAMLException exception) {
+            if (exception.getCause() instanceof CharacterCodingException || exception instanceof ReaderException) {
+                throw new ConfigException(
+                        file + ": the file is not UTF-8 text; save it as UTF-8, with no control characters", exception);
+            }
             throw new ConfigException(file + ": cannot read the file: " + exception.getMessage(), exception);
         }
     }

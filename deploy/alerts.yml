@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "A queued message on {{ $labels.instance }} is more than five minutes old."
 
+      - alert: KopraDeadLetters
+        expr: kopra_dead_letters > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Groups on {{ $labels.instance }} could not apply {{ $value }} messages. `kopra dead-letter list` names them."
+
       - alert: KopraReplicasDiverged
         expr: increase(kopra_diverged_groups_total[1h]) > 0
         labels: {severity: critical}

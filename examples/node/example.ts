@@ -21,7 +21,16 @@ const RETRY_DELAY_MILLIS = 200;
 // Above the node's default timeout of 10 s, so that the node answers first.
 const CALL_TIMEOUT_MILLIS = 12_000;
 // These codes decide every copy of a commit. Any other failure leaves an earlier copy undecided.
-const FINAL_CODES = ["STALE_POSITION", "CONDITION_FAILED", "PROCEDURE_FAILED", "LIMIT_EXCEEDED", "INVALID_REQUEST"];
+const FINAL_CODES = [
+  "STALE_POSITION",
+  "CONDITION_FAILED",
+  "PROCEDURE_FAILED",
+  "LIMIT_EXCEEDED",
+  "INVALID_REQUEST",
+  "TRANSACTION_UNDONE",
+];
+// A response can have 24 MiB, and gRPC's default limit is 4 MiB.
+const CHANNEL_OPTIONS = { "grpc.max_receive_message_length": 24 << 20 };
 
 function openClient(configFile: string): KopraClient {
   const config = parse(readFileSync(configFile, "utf8"));
@@ -29,7 +38,7 @@ function openClient(configFile: string): KopraClient {
   const options = { includeDirs: [PROTO_DIRECTORY], longs: Number, enums: String, defaults: true };
   const api = loadPackageDefinition(loadSync("kopra/v1/kopra.proto", options)) as unknown as ProtoGrpcType;
   const tls = credentials.createSsl(readPem("ca"), readPem("key"), readPem("certificate"));
-  return new api.kopra.v1.Kopra(config.seeds[config.site][0], tls);
+  return new api.kopra.v1.Kopra(config.seeds[config.site][0], tls, CHANNEL_OPTIONS);
 }
 
 function generateTransactionId(): Buffer {

@@ -20,13 +20,23 @@ RETRY_DELAY_SECONDS = 0.2
 # Above the node's default timeout of 10 s, so that the node answers first.
 CALL_TIMEOUT_SECONDS = 12
 # These codes decide every copy of a commit. Any other failure leaves an earlier copy undecided.
-FINAL_CODES = {api.STALE_POSITION, api.CONDITION_FAILED, api.PROCEDURE_FAILED, api.LIMIT_EXCEEDED, api.INVALID_REQUEST}
+FINAL_CODES = {
+    api.STALE_POSITION,
+    api.CONDITION_FAILED,
+    api.PROCEDURE_FAILED,
+    api.LIMIT_EXCEEDED,
+    api.INVALID_REQUEST,
+    api.TRANSACTION_UNDONE,
+}
+# A response can have 24 MiB, and gRPC's default limit is 4 MiB.
+CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 24 << 20)]
 
 
 def open_channel(config_file: Path) -> grpc.Channel:
     config = yaml.safe_load(config_file.read_bytes())
     ca, key, certificate = ((config_file.parent / config["tls"][name]).read_bytes() for name in ("ca", "key", "certificate"))
-    return grpc.secure_channel(config["seeds"][config["site"]][0], grpc.ssl_channel_credentials(ca, key, certificate))
+    credentials = grpc.ssl_channel_credentials(ca, key, certificate)
+    return grpc.secure_channel(config["seeds"][config["site"]][0], credentials, CHANNEL_OPTIONS)
 
 
 def generate_transaction_id() -> bytes:

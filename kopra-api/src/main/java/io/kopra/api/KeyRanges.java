@@ -59,6 +59,13 @@ public final class KeyRanges {
         return compareKeys(range.getStart(), key) <= 0 && isBeforeEnd(key, range.getEnd());
     }
 
+    /** Returns the keys that are in both ranges. See {@link #isEmptyRange} for whether there are any. */
+    public static KeyRange intersectRanges(KeyRange first, KeyRange second) {
+        boolean startsLater = compareKeys(first.getStart(), second.getStart()) > 0;
+        boolean endsEarlier = !first.getEnd().isEmpty() && isBeforeEnd(first.getEnd(), second.getEnd());
+        return createRange((startsLater ? first : second).getStart(), (endsEarlier ? first : second).getEnd());
+    }
+
     public static boolean isEmptyRange(KeyRange range) {
         return !isBeforeEnd(range.getStart(), range.getEnd());
     }

@@ -18,6 +18,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Step;
 import io.kopra.api.proto.TemplatePart;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -40,7 +41,7 @@ public final class RequestValidator {
         switch (request.getOperationCase()) {
             case READ -> validateRead(request.getRead());
             case COMMIT -> validateCommit(request.getCommit());
-            case WATCH -> validatePosition("after_position", request.getWatch().getAfterPosition());
+            case WATCH -> validateWatch(request.getWatch());
             case OPERATION_NOT_SET -> throw createInvalidException("Request has no operation");
         }
         checkLimit(
@@ -103,6 +104,14 @@ public final class RequestValidator {
                 case SCAN_STORED_ROWS, GET_STORED_STATE -> {} // A stored key is longer than its user key.
                 case KIND_NOT_SET -> throw createInvalidException("Query has no kind");
             }
+        }
+    }
+
+    private static void validateWatch(WatchRequest watch) {
+        validatePosition("after_position", watch.getAfterPosition());
+        validateRange(watch.getRange());
+        if (watch.getIsPositionsOnly() && !watch.getRange().equals(KeyRanges.ALL_KEYS)) {
+            throw createInvalidException("A watch with is_positions_only takes no range");
         }
     }
 

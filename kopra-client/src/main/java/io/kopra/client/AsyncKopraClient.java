@@ -16,6 +16,7 @@ import io.kopra.api.proto.ResolveDeadLetter;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
 import java.time.Duration;
 import java.util.List;
@@ -131,7 +132,15 @@ public final class AsyncKopraClient implements AutoCloseable {
 
     /** Delivers the group's changes after {@code afterPosition} until the watch is closed. */
     public Watch watchGroup(String groupId, long afterPosition, WatchListener listener) {
-        Watch watch = new Watch(dispatcher, groupId, afterPosition, listener);
+        return watchGroup(
+                groupId,
+                WatchRequest.newBuilder().setAfterPosition(afterPosition).build(),
+                listener);
+    }
+
+    /** Delivers the changes to a key range, or only positions, as {@code request} selects. */
+    public Watch watchGroup(String groupId, WatchRequest request, WatchListener listener) {
+        Watch watch = new Watch(dispatcher, groupId, request, listener);
         watch.pollChanges();
         return watch;
     }
@@ -141,7 +150,15 @@ public final class AsyncKopraClient implements AutoCloseable {
      * position. Fails as soon as every site has failed, so that the caller learns that it is cut off.
      */
     public CompletableFuture<Response> pollChanges(String groupId, long afterPosition, Duration timeout) {
-        return executeForResponse(Watch.createPollRequest(groupId, afterPosition), timeout);
+        return pollChanges(
+                groupId,
+                WatchRequest.newBuilder().setAfterPosition(afterPosition).build(),
+                timeout);
+    }
+
+    /** Waits for the changes to a key range, or only for a position, as {@code request} selects. */
+    public CompletableFuture<Response> pollChanges(String groupId, WatchRequest request, Duration timeout) {
+        return executeForResponse(Watch.createPollRequest(groupId, request), timeout);
     }
 
     /** An empty {@code fullSites} means the home and its nearest sites. */

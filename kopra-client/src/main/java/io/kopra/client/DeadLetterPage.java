@@ -22,7 +22,8 @@ public record DeadLetterPage(List<Entry> entries, boolean hasMore) {
                 .build();
     }
 
-    static DeadLetterPage parsePage(QueryResult page) {
+    /** Parses the result of a {@code scan_dead_letters} query. */
+    public static DeadLetterPage parsePage(QueryResult page) {
         return new DeadLetterPage(
                 page.getRowsList().stream().map(DeadLetterPage::parseEntry).toList(), page.getHasMore());
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.ReadTransaction;
+import io.kopra.api.StreamedValue;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
@@ -11,7 +12,11 @@ import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,9 +120,39 @@ public final class KopraClient implements AutoCloseable {
         return awaitResult(() -> asyncClient.pollChanges(groupId, afterPosition, timeout));
     }
 
+    public Response pollChanges(String groupId, WatchRequest request, Duration timeout) {
+        return awaitResult(() -> asyncClient.pollChanges(groupId, request, timeout));
+    }
+
     /** Returns at once: see {@link AsyncKopraClient#watchGroup}. */
     public Watch watchGroup(String groupId, long afterPosition, WatchListener listener) {
         return asyncClient.watchGroup(groupId, afterPosition, listener);
+    }
+
+    /** Returns at once: see {@link AsyncKopraClient#watchGroup(String, WatchRequest, WatchListener)}. */
+    public Watch watchGroup(String groupId, WatchRequest request, WatchListener listener) {
+        return asyncClient.watchGroup(groupId, request, listener);
+    }
+
+    /**
+     * Stores {@code input}, up to 100 MiB, in chunks. No key has the value until a transaction on the same group calls
+     * {@link StreamedValue#attachValue}, which must follow within a day. Throws {@link KopraException} if a chunk fails.
+     *
+     * @param chunkTimeout the timeout of each chunk
+     */
+    public StreamedValue uploadValue(String groupId, InputStream input, Duration chunkTimeout) throws IOException {
+        return new ValueStreamer(this, groupId, chunkTimeout).uploadValue(input);
+    }
+
+    /**
+     * Writes the streamed value at {@code key} to {@code output}, as of one position. Returns false if the row is absent.
+     * After an exception, {@code output} may have a part of the value.
+     *
+     * @param readTimeout the timeout of each read
+     */
+    public boolean downloadValue(String groupId, Key key, ReadMode mode, OutputStream output, Duration readTimeout)
+            throws IOException {
+        return new ValueStreamer(this, groupId, readTimeout).downloadValue(key, mode, output);
     }
 
     public CommitOutcome setPlacement(String groupId, String homeSite, List<String> fullSites, Duration timeout) {

@@ -5,6 +5,7 @@ import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,15 +27,17 @@ public final class Watch implements AutoCloseable {
 
     private final Dispatcher dispatcher;
     private final String groupId;
+    private final WatchRequest request;
     private final WatchListener listener;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private volatile long position;
     private int failureCount;
 
-    Watch(Dispatcher dispatcher, String groupId, long afterPosition, WatchListener listener) {
+    Watch(Dispatcher dispatcher, String groupId, WatchRequest request, WatchListener listener) {
         this.dispatcher = dispatcher;
         this.groupId = groupId;
-        this.position = afterPosition;
+        this.request = request;
+        this.position = request.getAfterPosition();
         this.listener = listener;
     }
 
@@ -56,10 +59,8 @@ public final class Watch implements AutoCloseable {
         completion.complete(null);
     }
 
-    static Request createPollRequest(String groupId, long afterPosition) {
-        Request.Builder request = Request.newBuilder().setGroupId(groupId);
-        request.getWatchBuilder().setAfterPosition(afterPosition);
-        return request.build();
+    static Request createPollRequest(String groupId, WatchRequest request) {
+        return Request.newBuilder().setGroupId(groupId).setWatch(request).build();
     }
 
     void pollChanges() {
@@ -68,7 +69,11 @@ public final class Watch implements AutoCloseable {
         }
         Deadline deadline = Deadline.startTimeout(failureCount == 0 ? POLL_TIMEOUT : RECOVERY_POLL_TIMEOUT);
         dispatcher
-                .submitRequest(createPollRequest(groupId, position), deadline)
+                .submitRequest(
+                        createPollRequest(
+                                groupId,
+                                request.toBuilder().setAfterPosition(position).build()),
+                        deadline)
                 .thenAccept(retryState -> handleResponse(retryState.getResponse()))
                 .exceptionally(failure -> {
                     completion.completeExceptionally(failure);

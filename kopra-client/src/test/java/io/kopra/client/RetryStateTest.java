@@ -21,7 +21,8 @@ class RetryStateTest {
             ErrorCode.CONDITION_FAILED,
             ErrorCode.PROCEDURE_FAILED,
             ErrorCode.LIMIT_EXCEEDED,
-            ErrorCode.INVALID_REQUEST);
+            ErrorCode.INVALID_REQUEST,
+            ErrorCode.TRANSACTION_UNDONE);
 
     private final RetryState state = createState(CommitRequest.newBuilder());
 

@@ -1,5 +1,8 @@
 package io.kopra.core;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.GroupSize;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.NodeStatus;
@@ -17,15 +20,20 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.ClientPositions;
+import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /** Describes a running node and its replicas to an operator. */
 final class Inspector {
     private static final int MAX_LISTED_GROUPS = 10_000;
+
+    /** Against the limit of a measurement, a smaller row counts as this size. */
+    private static final int MIN_ROW_COST_BYTES = 256;
 
     private final Roles roles;
     private final NodeContext context;
@@ -48,6 +56,7 @@ final class Inspector {
                 .addAllDivergences(roles.scrubber.getDivergences())
                 .setIsWalStalled(context.batches().isStalled())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
+        roles.deadLetters.fillStatus(status);
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
             VoterSet voters = topology.findVoters(shard);
             if (voters != null) {
@@ -69,20 +78,44 @@ final class Inspector {
         }
     }
 
-    void describeReplica(String groupId, boolean includesChecksum, Consumer<ReplicaStatus> onStatus) {
-        context.replicas().withReplica(groupId, replica -> {
+    void describeReplica(DescribeReplicaRequest request, Consumer<ReplicaStatus> onStatus) {
+        context.replicas().withReplica(request.getGroupId(), replica -> {
             ReplicaStatus.Builder status = describeReplica(replica);
-            if (includesChecksum && replica.hasRows()) {
-                context.replicas()
-                        .queryRows(
-                                replica,
-                                RowView::computeChecksum,
-                                checksum -> onStatus.accept(
-                                        status.setChecksum(checksum).build()));
+            RowSpace userSpace = RowSpace.getUserSpace(replica.getState());
+            if (replica.hasRows() && (request.getIncludesChecksum() || request.getMaxMeasuredBytes() > 0)) {
+                context.replicas().queryRows(replica, rows -> describeRows(request, userSpace, rows, status), onStatus);
             } else {
                 onStatus.accept(status.build());
             }
         });
+    }
+
+    private static ReplicaStatus describeRows(
+            DescribeReplicaRequest request, RowSpace userSpace, RowView rows, ReplicaStatus.Builder status) {
+        if (request.getIncludesChecksum()) {
+            status.setChecksum(rows.computeChecksum());
+        }
+        if (request.getMaxMeasuredBytes() > 0) {
+            status.setSize(measureRows(userSpace, rows, request.getMaxMeasuredBytes()));
+        }
+        return status.build();
+    }
+
+    private static GroupSize measureRows(RowSpace space, RowView rows, long maxBytes) {
+        GroupSize.Builder size = GroupSize.newBuilder();
+        rows.visitRows(space.encodeKey(ByteString.EMPTY), row -> {
+            if (!space.containsKey(row.getKey())) {
+                return false;
+            }
+            size.setRowCount(size.getRowCount() + 1)
+                    .setByteCount(size.getByteCount()
+                            + RowSpace.decodeKey(row.getKey()).size()
+                            + row.getValue().size())
+                    .setIsLowerBound(
+                            Math.max(size.getByteCount(), size.getRowCount() * MIN_ROW_COST_BYTES) >= maxBytes);
+            return !size.getIsLowerBound();
+        });
+        return size.build();
     }
 
     private ReplicaStatus.Builder describeReplica(Replica replica) {
@@ -101,6 +134,10 @@ final class Inspector {
                 .setMarkedPosition(mark == null ? 0 : toClientPosition.applyAsLong(mark.getPosition()))
                 .setWaitingRequestCount(roles.writes.countWaitingWrites(replica))
                 .setOutboxMessageCount(replica.getState().getOutboxMessageCount())
+                .setIsDeleted(replica.getState().getIsDeleted())
+                .setDeadLetterCount(replica.getState().getDeadLetterCount())
+                .setRequestsPerSecond(roles.router.getLoadSampler().computeRate(replica.getGroupId()))
+                .setConflictsPerSecond(roles.writes.getConflictSampler().computeRate(replica.getGroupId()))
                 .addAllProblems(listProblems(replica));
         if (Placements.isAssigned(placement)) {
             status.setHomeSite(topology.getSiteName(placement.getHomeSite()));
@@ -136,6 +173,9 @@ final class Inspector {
                 && placement.getHomeSite() != context.getSite()
                 && Placements.isAssigned(placement)) {
             problems.add("The group is led away from its home, " + topology.getSiteName(placement.getHomeSite()));
+        }
+        if (roles.writes.getConflictSampler().computeRate(replica.getGroupId()) > 0) {
+            problems.add("Optimistic transactions conflict and run again; procedures and conditional writes would not");
         }
         if (replica.getMark() != null) {
             problems.add("This replica is catching up");
@@ -173,16 +213,20 @@ final class Inspector {
         }
     }
 
-    private static ListGroupsResponse readGroupPage(StoreSnapshot snapshot, ListGroupsRequest request, int limit) {
+    /** Examines up to {@code limit} stored headers. Blocks. */
+    static ListGroupsResponse readGroupPage(StoreSnapshot snapshot, ListGroupsRequest request, int limit) {
         ListGroupsResponse.Builder page = ListGroupsResponse.newBuilder();
+        AtomicInteger headerCount = new AtomicInteger();
         snapshot.scanRange(Table.HEADERS, request.getPageToken(), StoreKeys.GROUP_END, false, (key, value) -> {
-            if (page.getGroupIdsCount() == limit) {
+            if (headerCount.getAndIncrement() == limit) {
                 page.setNextPageToken(key);
                 return false;
             }
             GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
-            if (header.getLastPosition() > 0
-                    && (request.getIncludesDeleted() || !header.getState().getIsDeleted())) {
+            boolean isSelected = request.getRequiresDeadLetters()
+                    ? header.getState().getDeadLetterCount() > 0
+                    : request.getIncludesDeleted() || !header.getState().getIsDeleted();
+            if (header.getLastPosition() > 0 && isSelected) {
                 page.addGroupIds(StoreKeys.parseGroupId(key));
             }
             return true;

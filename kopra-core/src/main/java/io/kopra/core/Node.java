@@ -3,6 +3,7 @@ package io.kopra.core;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
+import io.kopra.api.proto.DescribeReplicaRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
@@ -236,8 +237,17 @@ public final class Node {
 
     /** Describes the local replica. Throws {@link KopraException} if the node is not running or the id is invalid. */
     public void describeReplica(String groupId, boolean includesChecksum, Consumer<ReplicaStatus> onStatus) {
-        RequestValidator.validateGroupId(groupId);
-        new Inspector(getRunningNode().getRoles()).describeReplica(groupId, includesChecksum, onStatus);
+        describeReplica(
+                DescribeReplicaRequest.newBuilder()
+                        .setGroupId(groupId)
+                        .setIncludesChecksum(includesChecksum)
+                        .build(),
+                onStatus);
+    }
+
+    public void describeReplica(DescribeReplicaRequest request, Consumer<ReplicaStatus> onStatus) {
+        RequestValidator.validateGroupId(request.getGroupId());
+        new Inspector(getRunningNode().getRoles()).describeReplica(request, onStatus);
     }
 
     /** Lists one page of the local groups. Throws {@link KopraException} if the node is not running. */

@@ -35,6 +35,7 @@ import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.routing.Router;
 import io.kopra.core.scrub.Scrubber;
+import io.kopra.core.scrub.UploadCollector;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.PlacementPolicy;
@@ -55,6 +56,7 @@ final class Roles {
     final WritePipeline writes;
     final BackgroundRepair backgroundRepair;
     final Scrubber scrubber;
+    final DeadLetterCounts deadLetters;
     final OutboxDispatcher outboxes;
 
     private final ClusterClocks clocks;
@@ -106,7 +108,9 @@ final class Roles {
 
         recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
 
-        scrubber = new Scrubber(context);
+        scrubber = new Scrubber(context, new UploadCollector(context, this::submitCall));
+        deadLetters = new DeadLetterCounts(context);
+        recovered.dirtyReplicas().forEach(deadLetters::updateCount);
         forwarder = new Forwarder(context, clocks);
         currentReads = new CurrentReads(context, leases, replicator, repairer);
         placementPolicy = new PlacementPolicy(context);
@@ -193,6 +197,7 @@ final class Roles {
         }
         advanceOutbox(replica);
         watches.advanceWatches(replica);
+        deadLetters.updateCount(replica);
         overdueCheck.updateCheck(replica);
         context.replicas().evictIfCold(replica);
     }
@@ -237,6 +242,7 @@ final class Roles {
         overdueCheck.runDueChecks();
         backgroundRepair.resumeWork();
         scrubber.runTick();
+        deadLetters.runTick();
         router.getLoadSampler().rotateWindowIfDue(context.getNowNanos());
     }
 }

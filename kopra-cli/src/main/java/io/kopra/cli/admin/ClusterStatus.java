@@ -9,6 +9,8 @@ import io.kopra.client.AdminClient.NodeResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -30,6 +32,8 @@ public record ClusterStatus(
         boolean isFullyReplicated,
         long outboxGroupCount,
         long oldestMessageAgeMs,
+        long deadLetterCount,
+        long deadLetterGroupCount,
         List<SiteSummary> sites,
         List<NodeSummary> nodes) {
 
@@ -77,6 +81,8 @@ public record ClusterStatus(
                 isFullyReplicated && minVoterCount == shardMap.getSitesCount(),
                 nodes.stream().mapToLong(NodeSummary::outboxGroupCount).sum(),
                 nodes.stream().mapToLong(NodeSummary::oldestMessageAgeMs).max().orElse(0),
+                sumStatuses(results, NodeStatus::getDeadLetterCount),
+                sumStatuses(results, NodeStatus::getDeadLetterGroupCount),
                 shardMap.getSitesList().stream()
                         .map(site -> summarizeSite(site, nodes))
                         .toList(),
@@ -88,6 +94,14 @@ public record ClusterStatus(
                 .filter(node -> node.site().equals(site.getName()))
                 .toList();
         return new SiteSummary(site.getName(), site.getIsWitnessOnly(), siteNodes.size(), countLiveNodes(siteNodes));
+    }
+
+    private static long sumStatuses(List<NodeResult<NodeStatus>> results, ToLongFunction<NodeStatus> getCount) {
+        return results.stream()
+                .map(NodeResult::value)
+                .filter(Objects::nonNull)
+                .mapToLong(getCount)
+                .sum();
     }
 
     private static int countLiveNodes(List<NodeSummary> nodes) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param position the highest commit position among the voters that answer
  * @param hasMajority false if the group may be at a later position, with another placement and leader
  * @param isKnownEmpty a majority of working voters has accepted no entry, so nothing was committed
+ * @param size null unless it was requested and a full replica answers
+ * @param requestsPerSecond at the voter that receives the most
+ * @param conflictsPerSecond commits that are refused as stale
  * @param problems why requests are slow or refused, if they are
  */
 public record GroupDescription(
@@ -35,8 +38,16 @@ public record GroupDescription(
         List<String> fullSites,
         List<String> readerSites,
         @Nullable String leaderSite,
+        boolean isDeleted,
+        @Nullable Size size,
+        long deadLetterCount,
+        int requestsPerSecond,
+        int conflictsPerSecond,
         List<String> problems,
         List<Replica> replicas) {
+
+    /** The user rows, and the bytes of their keys and values. */
+    public record Size(long rowCount, long byteCount, boolean isLowerBound) {}
 
     /**
      * One voter.
@@ -112,6 +123,19 @@ public record GroupDescription(
                 latest.getFullSitesList(),
                 latest.getReaderSitesList(),
                 leaderSite,
+                latest.getIsDeleted(),
+                statuses.stream()
+                        .filter(ReplicaStatus::hasSize)
+                        .max(Comparator.comparingLong(ReplicaStatus::getCommitPosition))
+                        .map(ReplicaStatus::getSize)
+                        .map(size -> new Size(size.getRowCount(), size.getByteCount(), size.getIsLowerBound()))
+                        .orElse(null),
+                latest.getDeadLetterCount(),
+                statuses.stream()
+                        .mapToInt(ReplicaStatus::getRequestsPerSecond)
+                        .max()
+                        .orElse(0),
+                statuses.stream().mapToInt(ReplicaStatus::getConflictsPerSecond).sum(),
                 problems,
                 replicas);
     }

@@ -33,12 +33,12 @@ public final class GroupLister {
 
     private final AdminClient admin;
     private final ShardMap shardMap;
-    private final boolean includesDeleted;
+    private final ListGroupsRequest filter;
     private final Duration timeout;
     private final Map<Integer, NodeCursor> cursors = new HashMap<>();
 
-    public GroupLister(AdminClient admin, ShardMap shardMap, boolean includesDeleted, Duration timeout) {
-        this.includesDeleted = includesDeleted;
+    public GroupLister(AdminClient admin, ShardMap shardMap, ListGroupsRequest filter, Duration timeout) {
+        this.filter = filter;
         this.admin = admin;
         this.shardMap = shardMap;
         this.timeout = timeout;
@@ -110,10 +110,9 @@ public final class GroupLister {
         }
 
         private CompletableFuture<ListGroupsResponse> requestPage(ByteString pageToken) {
-            ListGroupsRequest request = ListGroupsRequest.newBuilder()
+            ListGroupsRequest request = filter.toBuilder()
                     .setPageToken(pageToken)
                     .setLimit(PAGE_GROUPS)
-                    .setIncludesDeleted(includesDeleted)
                     .build();
             return admin.listGroups(member.getAddress(), request, timeout);
         }

@@ -1,6 +1,7 @@
 package io.kopra.cli.backup;
 
 import io.kopra.api.RequestValidator;
+import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.GroupLister;
 import io.kopra.cli.admin.ShardMapReader;
@@ -82,7 +83,11 @@ public record BackupCreator(KopraClient client, AdminClient admin, Duration time
     private long listGroups(ShardMap shardMap, FileChannel groupList) throws IOException {
         ProgressBar progress = new ProgressBar(progressPrinter, "Listing", shardMap.getShardsCount(), "shards");
         DataOutputStream output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(groupList)));
-        GroupLister lister = new GroupLister(admin, shardMap, /* includesDeleted= */ true, timeout);
+        GroupLister lister = new GroupLister(
+                admin,
+                shardMap,
+                ListGroupsRequest.newBuilder().setIncludesDeleted(true).build(),
+                timeout);
         long groupCount = 0;
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
             for (String groupId : lister.listShard(shard)) {

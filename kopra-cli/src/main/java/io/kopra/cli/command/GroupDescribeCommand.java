@@ -20,8 +20,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "describe", description = "Show a group's placement, leader and positions, and why it is slow.")
+@Command(name = "describe", description = "Show a group's size, load, placement and positions, and why it is slow.")
 final class GroupDescribeCommand implements KopraCommand {
+    private static final long MAX_MEASURED_BYTES = 64 << 20;
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -31,11 +33,15 @@ final class GroupDescribeCommand implements KopraCommand {
     @Option(names = "--checksum", description = "Have each full replica checksum its rows, within --timeout.")
     boolean includesChecksum;
 
+    @Option(names = "--exact-size", description = "Measure all rows, within --timeout. Default: stop at 64 MiB.")
+    boolean measuresAllRows;
+
     @Override
     public CommandResult runCommand(Terminal terminal) throws InterruptedException {
         DescribeReplicaRequest request = DescribeReplicaRequest.newBuilder()
                 .setGroupId(groupId)
                 .setIncludesChecksum(includesChecksum)
+                .setMaxMeasuredBytes(measuresAllRows ? Long.MAX_VALUE : MAX_MEASURED_BYTES)
                 .build();
         try (AdminClient admin = connection.openAdminClient()) {
             ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
@@ -43,7 +49,7 @@ final class GroupDescribeCommand implements KopraCommand {
                     admin,
                     shardMap,
                     request,
-                    includesChecksum ? connection.getTimeout() : ClusterStatus.DEFAULT_NODE_TIMEOUT);
+                    includesChecksum || measuresAllRows ? connection.getTimeout() : ClusterStatus.DEFAULT_NODE_TIMEOUT);
             return CommandResult.createSuccess(group, formatDescription(group));
         }
     }
@@ -70,11 +76,25 @@ final class GroupDescribeCommand implements KopraCommand {
                         String.join(",", group.readerSites()));
     }
 
+    private static String formatUsage(GroupDescription group) {
+        GroupDescription.Size size = group.size();
+        String sizeText = size == null
+                ? "unknown"
+                : "%s%,d bytes in %,d rows"
+                        .formatted(size.isLowerBound() ? "at least " : "", size.byteCount(), size.rowCount());
+        return "Size: %s   Requests: %d/s   Conflicts: %d/s"
+                .formatted(sizeText, group.requestsPerSecond(), group.conflictsPerSecond());
+    }
+
     private static String formatDescription(GroupDescription group) {
         List<String> lines = new ArrayList<>();
         lines.add("Group %s, shard %d, position %s"
                 .formatted(Text.escapeText(group.groupId()), group.shard(), formatPosition(group)));
+        if (group.isDeleted()) {
+            lines.add("The group is deleted. Messages to it become dead letters until its next write.");
+        }
         lines.add(formatPlacement(group));
+        lines.add(formatUsage(group));
         lines.add("");
         lines.add(Text.formatTable(
                 List.of("SITE", "NODE", "ROLE", "COMMITTED", "ACCEPTED", "STABLE", "WAITING", "OUTBOX", "CHECKSUM"),

@@ -2,6 +2,7 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.GroupLister;
 import io.kopra.cli.admin.ShardMapReader;
@@ -37,7 +38,7 @@ final class GroupListCommand implements KopraCommand {
         try (AdminClient admin = connection.openAdminClient()) {
             ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
             GroupLister lister =
-                    new GroupLister(admin, shardMap, /* includesDeleted= */ false, connection.getTimeout());
+                    new GroupLister(admin, shardMap, ListGroupsRequest.getDefaultInstance(), connection.getTimeout());
             for (int shard = 0; shard < shardMap.getShardsCount() && groupIds.size() <= maxGroupCount; shard++) {
                 lister.listShard(shard).stream()
                         .filter(id -> id.startsWith(prefix))

@@ -73,6 +73,12 @@ public final class StatusCommand implements KopraCommand {
                         ? "none"
                         : "in %d groups, the oldest for %d ms"
                                 .formatted(status.outboxGroupCount(), status.oldestMessageAgeMs())));
+        lines.add("Dead letters:     "
+                + (status.deadLetterCount() == 0
+                        ? "none"
+                        : "%d in %d groups; see `kopra dead-letter list`"
+                                .formatted(status.deadLetterCount(), status.deadLetterGroupCount()))
+                + (status.liveNodeCount() < status.nodeCount() ? " (live nodes only)" : ""));
         lines.add("");
         lines.add(Text.formatTable(
                 List.of("NODE", "SITE", "ADDRESS", "STATE", "SHARDS", "LAGGING", "PROBLEMS"),

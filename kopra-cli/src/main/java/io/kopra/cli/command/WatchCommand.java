@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ErrorCode;
@@ -13,6 +14,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.ExitStatus;
@@ -61,6 +63,14 @@ public final class WatchCommand implements KopraCommand {
     @Nullable
     Long afterPosition;
 
+    @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only changes to keys that start with this.")
+    String prefix = "";
+
+    @Option(
+            names = "--positions-only",
+            description = "Print only the latest position. Such a watch never falls behind.")
+    boolean isPositionsOnly;
+
     @Option(names = "--count", paramLabel = "N", description = "End after N changes.")
     long maxChangeCount = Long.MAX_VALUE;
 
@@ -102,12 +112,21 @@ public final class WatchCommand implements KopraCommand {
             throws InterruptedException, ExecutionException {
         boolean hasDeadline = terminal.isJson() || connection.timeout != null;
         long deadlineNanos = System.nanoTime() + connection.getTimeout().toNanos();
+        WatchRequest.Builder request = WatchRequest.newBuilder()
+                .setRange(KeyRanges.createPrefixRange(encoding.parseBytes(prefix)))
+                .setIsPositionsOnly(isPositionsOnly);
         do {
             long remainingNanos = hasDeadline ? deadlineNanos - System.nanoTime() : Long.MAX_VALUE;
             Duration timeout = Duration.ofNanos(
                     Math.clamp(remainingNanos, MIN_POLL_TIMEOUT.toNanos(), MAX_POLL_TIMEOUT.toNanos()));
             try {
-                handleResponse(client.pollChanges(groupId, position, timeout).get(), terminal);
+                handleResponse(
+                        client.pollChanges(
+                                        groupId,
+                                        request.setAfterPosition(position).build(),
+                                        timeout)
+                                .get(),
+                        terminal);
             } catch (ExecutionException e) {
                 if (!(e.getCause() instanceof KopraException cause)) {
                     throw e;
@@ -152,6 +171,9 @@ public final class WatchCommand implements KopraCommand {
         }
         if (isJsonLines) {
             return terminal.printLine(Json.formatValue(convertToJson(change)));
+        }
+        if (isPositionsOnly) {
+            return terminal.printLine(Long.toString(change.getPosition()));
         }
         return terminal.printLine(change.getMutationsList().stream()
                 .map(mutation -> change.getPosition() + "\t" + getKind(mutation) + "\t"

@@ -1,11 +1,14 @@
 package io.kopra.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.QueueMessage;
@@ -13,8 +16,13 @@ import io.kopra.api.proto.Writes;
 import io.kopra.cli.Cli;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
 import io.kopra.server.config.NodeConfig;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -91,6 +100,81 @@ class SingleSiteTest {
             assertThat(refused).isInstanceOf(CommitOutcome.Refused.class);
             assertThat(library.executeCommit("resolved", delayedCopy, timeout)).isEqualTo(refused);
         }
+    }
+
+    @Test
+    void streamsAValueThatOnlyAnUnfilteredWatchReceives() throws IOException {
+        Duration timeout = Duration.ofSeconds(60);
+        Key key = Key.fromText("attachment");
+        byte[] content = new byte[5 * StreamedValue.CHUNK_BYTES + 1];
+        new Random(1).nextBytes(content);
+        try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
+            StreamedValue value = library.uploadValue("streamed", new ByteArrayInputStream(content), timeout);
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            assertThat(library.downloadValue("streamed", key, ReadMode.CURRENT, output, timeout))
+                    .isFalse();
+
+            long position = library.runTransaction("streamed", timeout, writes -> value.attachValue(writes, key))
+                    .requireCommitted()
+                    .position();
+
+            assertThat(library.runTransaction("streamed", timeout, writes -> value.attachValue(writes, key)))
+                    .isInstanceOf(CommitOutcome.Refused.class);
+            assertThat(library.commitConditionalWrite(
+                            "streamed", StreamedValue.createUploadDeletion(value.uploadId()), timeout))
+                    .isInstanceOf(CommitOutcome.Refused.class);
+            assertThat(library.downloadValue("streamed", key, ReadMode.CURRENT, output, timeout))
+                    .isTrue();
+            assertThat(output.toByteArray()).isEqualTo(content);
+            assertThat(client.runText("watch", "streamed", "--after-position=0", "--count=1", "--prefix=att")
+                            .text())
+                    .startsWith(position + "\tput\tattachment");
+            assertThat(client.runText("watch", "streamed", "--after-position=0", "--count=1", "--positions-only")
+                            .text())
+                    .isEqualTo(position + "\n");
+
+            library.runTransaction("streamed", timeout, writes -> StreamedValue.deleteValue(writes, key))
+                    .requireCommitted();
+            InputStream closedInput = InputStream.nullInputStream();
+            closedInput.close();
+            assertThatIOException()
+                    .isThrownBy(() -> library.uploadValue(
+                            "streamed",
+                            new SequenceInputStream(new ByteArrayInputStream(content), closedInput),
+                            timeout));
+            assertThat(client.runText("scan", "streamed").text()).isEmpty();
+        }
+    }
+
+    @Test
+    void describesSizeConflictsAndDeletionAndListsDeadLetters() throws Exception {
+        client.runJson("put", "described", "key", "value").requireSuccess();
+        JsonObject group;
+        do {
+            client.runJson("put", "described", "key", "stale", "--base-position", 0)
+                    .requireError(1, "STALE_POSITION");
+            group = client.runJson("group", "describe", "described").requireSuccess();
+        } while (group.get("conflicts_per_second").getAsInt() == 0
+                || group.get("requests_per_second").getAsInt() == 0);
+        assertThat(group.get("size")).hasToString("{\"row_count\":1,\"byte_count\":8,\"is_lower_bound\":false}");
+
+        client.runJson("group", "delete", "described").requireSuccess();
+        try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
+            library.runTransaction(
+                            "sender",
+                            Duration.ofSeconds(60),
+                            writes -> writes.enqueueCall("described", "absent", ByteString.EMPTY))
+                    .requireCommitted();
+        }
+
+        client.waitUntil(list -> list.toString().contains("\"group_id\":\"described\""), "dead-letter", "list");
+        assertThat(client.runJson("status")
+                        .requireSuccess()
+                        .get("dead_letter_count")
+                        .getAsInt())
+                .isPositive();
+        assertThat(client.runText("group", "describe", "described").text())
+                .contains("is deleted", "0 bytes in 0 rows", "1 dead letters");
     }
 
     @Test

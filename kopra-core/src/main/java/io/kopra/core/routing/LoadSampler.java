@@ -23,7 +23,7 @@ public final class LoadSampler {
 
     private long previousSamplePeriod = 1;
 
-    void countRequest(String groupId) {
+    public void countRequest(String groupId) {
         windowRequestCount++;
         if (--requestsUntilSample == 0) {
             requestsUntilSample = samplePeriod;
@@ -45,6 +45,11 @@ public final class LoadSampler {
         }
     }
 
+    /** Returns the group's requests a second in the last complete window. */
+    public int computeRate(String groupId) {
+        return (int) (previousCounts.getOrDefault(groupId, 0) * previousSamplePeriod * 1e9 / WINDOW_NANOS);
+    }
+
     /** Returns the groups that were sampled most often, and more than once, in the last complete window. */
     public List<GroupLoad> listHottestGroups() {
         return previousCounts.entrySet().stream()
@@ -55,7 +60,7 @@ public final class LoadSampler {
                 .limit(REPORTED_GROUPS)
                 .map(count -> GroupLoad.newBuilder()
                         .setGroupId(count.getKey())
-                        .setRequestsPerSecond((int) (count.getValue() * previousSamplePeriod * 1e9 / WINDOW_NANOS))
+                        .setRequestsPerSecond(computeRate(count.getKey()))
                         .build())
                 .toList();
     }

@@ -43,12 +43,14 @@ public final class Scrubber {
     private final NodeContext context;
     private final ScrubSchedule schedule;
     private final ChecksumResponder responder;
+    private final UploadCollector uploadCollector;
     private final ActiveGroups<Comparison> comparisons = new ActiveGroups<>();
     private final ArrayDeque<Divergence> divergences = new ArrayDeque<>();
-    private int loadingCount;
+    private int activeVisitCount;
 
-    public Scrubber(NodeContext context) {
+    public Scrubber(NodeContext context, UploadCollector uploadCollector) {
         this.context = context;
+        this.uploadCollector = uploadCollector;
         schedule = new ScrubSchedule(context);
         responder = new ChecksumResponder(context);
     }
@@ -70,16 +72,16 @@ public final class Scrubber {
             if (groupId == null) {
                 return;
             }
-            loadingCount++;
+            activeVisitCount++;
             context.replicas().withReplica(groupId, replica -> {
-                loadingCount--;
                 startComparison(replica);
+                uploadCollector.collectUploads(replica, () -> activeVisitCount--);
             });
         }
     }
 
     private boolean hasCapacity() {
-        return comparisons.getGroupCount() + loadingCount < MAX_COMPARISONS
+        return comparisons.getGroupCount() + activeVisitCount < MAX_COMPARISONS
                 && context.detector().isHealthy()
                 && !context.batches().isBacklogged();
     }

@@ -1,22 +1,29 @@
 package io.kopra.core.watch;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * The effects of recently committed entries of all groups, in one off-heap ring buffer. Each record points to its
- * group's previous one, so the only state per group is the offset of its latest record.
+ * The effects of recently committed entries of all groups (journal/watch.md). Each has a record in the main ring, which
+ * points to its group's previous one, so the only lasting state per group is the offset of its latest record.
  *
- * <p>Offsets count bytes and never repeat, so an overwritten record is recognized by its offset alone. They start at a
- * random value, so an offset that an earlier process stored does not point into this buffer.
+ * <p>A group's large entries may take a limited share of the main ring. Past that they go to an overflow ring, and their
+ * records keep only the keys, so one group's upload evicts neither the history of other groups nor its own small entries.
  */
 public final class ChangeHistory {
     /** The most entries that one read returns. */
     static final int MAX_READ_ENTRIES = 1_024;
+
+    static final int MAX_SMALL_ENTRY_BYTES = 4 << 10;
+
+    /** Between two calls of {@link #resetQuotas}, the large entries of a group get this fraction of the capacity. */
+    private static final int QUOTA_DIVISOR = 128;
+
+    private static final int MAX_QUOTA_COUNT = 16_384;
 
     /** Records also point to the last one whose position is a multiple of this, which shortens a search. */
     private static final int CHECKPOINT_INTERVAL = 256;
@@ -24,30 +31,39 @@ public final class ChangeHistory {
     private static final int POSITION_FIELD = 0;
     private static final int PREVIOUS_OFFSET_FIELD = 8;
     private static final int CHECKPOINT_OFFSET_FIELD = 16;
-    private static final int GROUP_HASH_FIELD = 24;
-    private static final int LENGTH_FIELD = 28;
-    private static final int HEADER_BYTES = 32;
+    private static final int OVERFLOW_OFFSET_FIELD = 24;
+    private static final int GROUP_HASH_FIELD = 32;
+    private static final int LENGTH_FIELD = 36;
+    private static final int HEADER_BYTES = 40;
 
     /** The offset of no record. */
     private static final long NO_OFFSET = 0;
 
-    private final ByteBuffer buffer;
-    private final long firstOffset;
-    private long endOffset;
+    /** The overflow offset of an entry that is too large for the overflow ring. */
+    private static final long DROPPED_OFFSET = -1;
+
+    private final ByteRing mainRing;
+    private final ByteRing overflowRing;
+    private final int quotaBytes;
+    private final Map<String, Integer> usedQuotaBytes = new HashMap<>();
 
     public ChangeHistory(int capacityBytes, RandomGenerator random) {
-        this.buffer = ByteBuffer.allocateDirect(capacityBytes);
-        this.firstOffset = random.nextLong(1, 1L << 62);
-        this.endOffset = firstOffset;
+        // An offset that an earlier process stored in a group's header must not point into these rings.
+        long firstOffset = random.nextLong(1, 1L << 62);
+        this.overflowRing = new ByteRing(capacityBytes / 4, firstOffset);
+        this.mainRing = new ByteRing(capacityBytes - overflowRing.getCapacityBytes(), firstOffset);
+        this.quotaBytes = capacityBytes / QUOTA_DIVISOR;
     }
 
-    /**
-     * Records a committed entry, and returns the group's new latest offset. An entry above half of the capacity is not
-     * kept, because it would evict the history of every other group.
-     */
-    public long appendChange(String groupId, long position, long previousOffset, ByteString effects) {
-        int recordBytes = HEADER_BYTES + effects.size();
-        if (recordBytes > buffer.capacity() / 2) {
+    void resetQuotas() {
+        usedQuotaBytes.clear();
+    }
+
+    /** Records a committed entry, and returns the group's new latest offset. */
+    long appendChange(String groupId, long position, long previousOffset, ByteString effects) {
+        boolean isInline = effects.size() <= MAX_SMALL_ENTRY_BYTES || tryChargeQuota(groupId, effects.size());
+        ByteString payload = isInline ? effects : CommittedEntry.removeValues(effects, MAX_SMALL_ENTRY_BYTES);
+        if (HEADER_BYTES + payload.size() > mainRing.getCapacityBytes()) {
             return NO_OFFSET;
         }
         long checkpointOffset = NO_OFFSET;
@@ -56,24 +72,44 @@ public final class ChangeHistory {
                     ? previousOffset
                     : readField(previousOffset, CHECKPOINT_OFFSET_FIELD);
         }
-        int remainingBytes = buffer.capacity() - computeIndex(endOffset);
-        long offset = recordBytes <= remainingBytes ? endOffset : endOffset + remainingBytes;
-        endOffset = offset + recordBytes;
-        buffer.position(computeIndex(offset))
+        long offset = mainRing.allocateRecord(HEADER_BYTES + payload.size());
+        payload.copyTo(mainRing.seekTo(offset)
                 .putLong(position)
                 .putLong(previousOffset)
                 .putLong(checkpointOffset)
+                .putLong(isInline ? NO_OFFSET : appendOverflow(effects))
                 .putInt(groupId.hashCode())
-                .putInt(effects.size());
-        effects.copyTo(buffer);
+                .putInt(payload.size()));
+        return offset;
+    }
+
+    private boolean tryChargeQuota(String groupId, int byteCount) {
+        if (usedQuotaBytes.size() >= MAX_QUOTA_COUNT) {
+            resetQuotas();
+        }
+        int usedBytes = usedQuotaBytes.getOrDefault(groupId, 0) + byteCount;
+        if (usedBytes > quotaBytes) {
+            return false;
+        }
+        usedQuotaBytes.put(groupId, usedBytes);
+        return true;
+    }
+
+    private long appendOverflow(ByteString effects) {
+        int recordBytes = Integer.BYTES + effects.size();
+        if (recordBytes > overflowRing.getCapacityBytes()) {
+            return DROPPED_OFFSET;
+        }
+        long offset = overflowRing.allocateRecord(recordBytes);
+        effects.copyTo(overflowRing.seekTo(offset).putInt(effects.size()));
         return offset;
     }
 
     /**
-     * Returns the effects of consecutive positions from {@code afterPosition + 1}, through the one that brings them to
-     * {@code maxBytes}. Returns none if any position from there through {@code latestPosition} is not retained.
+     * Returns the entries of consecutive positions from {@code afterPosition + 1}, through the one that brings them to
+     * {@code maxBytes}. Returns none if any position from there through {@code latestPosition} has no record.
      */
-    List<ByteString> readEffects(
+    List<CommittedEntry> readEntries(
             String groupId, long latestPosition, long latestOffset, long afterPosition, int maxBytes) {
         long position = latestPosition;
         long offset = latestOffset;
@@ -90,30 +126,33 @@ public final class ChangeHistory {
             offset = readField(offset, canSkip ? CHECKPOINT_OFFSET_FIELD : PREVIOUS_OFFSET_FIELD);
             position = canSkip ? checkpointPosition : position - 1;
         }
-        List<ByteString> effectsList = new ArrayList<>();
-        for (long byteCount = 0; effectsList.size() < offsets.length && byteCount < maxBytes; ) {
-            int index = computeIndex(offsets[effectsList.size()]);
-            byte[] effects = new byte[buffer.getInt(index + LENGTH_FIELD)];
-            buffer.get(index + HEADER_BYTES, effects);
-            effectsList.add(UnsafeByteOperations.unsafeWrap(effects));
-            byteCount += effects.length;
+
+        List<CommittedEntry> entries = new ArrayList<>();
+        for (long byteCount = 0; entries.size() < offsets.length && byteCount < maxBytes; ) {
+            long recordOffset = offsets[entries.size()];
+            long overflowOffset = readField(recordOffset, OVERFLOW_OFFSET_FIELD);
+            boolean isInOverflow = overflowRing.containsBytes(overflowOffset, Integer.BYTES);
+            ByteString effects = isInOverflow
+                    ? readPayload(overflowRing, overflowOffset)
+                    : readPayload(mainRing, recordOffset + LENGTH_FIELD);
+            entries.add(CommittedEntry.decodeEntry(++position, effects, isInOverflow || overflowOffset == NO_OFFSET));
+            byteCount += effects.size();
         }
-        return effectsList;
+        return entries;
+    }
+
+    private static ByteString readPayload(ByteRing ring, long lengthOffset) {
+        return ring.copyBytes(
+                lengthOffset + Integer.BYTES, ring.seekTo(lengthOffset).getInt());
     }
 
     private boolean isRecord(long offset, String groupId, long position) {
-        return offset >= Math.max(firstOffset, endOffset - buffer.capacity())
-                && offset < endOffset
-                && computeIndex(offset) <= buffer.capacity() - HEADER_BYTES
+        return mainRing.containsBytes(offset, HEADER_BYTES)
                 && readField(offset, POSITION_FIELD) == position
-                && buffer.getInt(computeIndex(offset) + GROUP_HASH_FIELD) == groupId.hashCode();
+                && mainRing.seekTo(offset + GROUP_HASH_FIELD).getInt() == groupId.hashCode();
     }
 
     private long readField(long offset, int field) {
-        return buffer.getLong(computeIndex(offset) + field);
-    }
-
-    private int computeIndex(long offset) {
-        return (int) ((offset - firstOffset) % buffer.capacity());
+        return mainRing.seekTo(offset + field).getLong();
     }
 }

@@ -1,11 +1,18 @@
 package io.kopra.core.watch;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
 import io.kopra.api.proto.Change;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
+import io.kopra.core.InvariantViolationError;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.StoredMessages;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -13,21 +20,71 @@ import java.util.List;
  *
  * @param change has no mutations if the entry changed no user row
  * @param isRestore whether the entry replaced all user rows with staged ones, which no {@code change} describes
+ * @param hasValues false if the mutations only cover the keys that the entry changed
  */
-record CommittedEntry(Change change, boolean isRestore) {
+record CommittedEntry(Change change, boolean isRestore, boolean hasValues) {
+    private static final ByteString ALL_USER_KEYS = Effects.newBuilder()
+            .addMutations(RowSpace.USER.createRangeDelete(KeyRanges.ALL_KEYS))
+            .build()
+            .toByteString();
+
     /** Every entry of a restore first changes {@link RowSpace#RESTORE}; only the last one deletes that row. */
-    static CommittedEntry decodeEntry(long position, ByteString effects) {
+    static CommittedEntry decodeEntry(long position, ByteString effects, boolean hasValues) {
         List<Mutation> mutations =
                 StoredMessages.parseMessage(Effects.parser(), effects).getMutationsList();
         Change.Builder change = Change.newBuilder().setPosition(position);
         if (!mutations.isEmpty() && RowSpace.RESTORE.containsMutation(mutations.getFirst())) {
-            return new CommittedEntry(change.build(), mutations.getFirst().hasDelete());
+            return new CommittedEntry(change.build(), mutations.getFirst().hasDelete(), hasValues);
         }
         for (Mutation mutation : mutations) {
             if (RowSpace.USER.containsMutation(mutation) || RowSpace.USER_ALTERNATE.containsMutation(mutation)) {
                 change.addMutations(RowSpace.decodeMutation(mutation));
             }
         }
-        return new CommittedEntry(change.build(), false);
+        return new CommittedEntry(change.build(), false, hasValues);
+    }
+
+    /** Returns effects that cover the same keys. Past {@code maxBytes} of keys, decoding stops, and they cover all keys. */
+    static ByteString removeValues(ByteString effects, int maxBytes) {
+        CodedInputStream input = effects.newCodedInput();
+        input.enableAliasing(true);
+        Effects.Builder keys = Effects.newBuilder();
+        try {
+            for (int byteCount = 0; input.readTag() != 0; ) {
+                Mutation mutation = input.readMessage(Mutation.parser(), ExtensionRegistryLite.getEmptyRegistry());
+                if (mutation.hasPut()) {
+                    mutation = Mutations.createPut(mutation.getPut().getKey(), ByteString.EMPTY);
+                }
+                byteCount += mutation.getSerializedSize();
+                if (byteCount > maxBytes) {
+                    return ALL_USER_KEYS;
+                }
+                keys.addMutations(mutation);
+            }
+        } catch (IOException exception) {
+            throw new InvariantViolationError(
+                    "Committed effects are malformed: sizeBytes=" + effects.size(), exception);
+        }
+        return keys.build().toByteString();
+    }
+
+    /** Returns the part of the change that is in {@code range}. */
+    Change selectRange(KeyRange range) {
+        if (range.getStart().isEmpty() && range.getEnd().isEmpty()) {
+            return change;
+        }
+        Change.Builder selected = Change.newBuilder().setPosition(change.getPosition());
+        for (Mutation mutation : change.getMutationsList()) {
+            if (mutation.hasDeleteRange()) {
+                KeyRange overlap = KeyRanges.intersectRanges(range, mutation.getDeleteRange());
+                if (!KeyRanges.isEmptyRange(overlap)) {
+                    selected.addMutations(Mutations.createDeleteRange(overlap));
+                }
+            } else if (KeyRanges.containsKey(
+                    range, mutation.hasPut() ? mutation.getPut().getKey() : mutation.getDelete())) {
+                selected.addMutations(mutation);
+            }
+        }
+        return selected.build();
     }
 }

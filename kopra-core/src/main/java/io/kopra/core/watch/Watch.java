@@ -2,8 +2,11 @@ package io.kopra.core.watch;
 
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
+import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,8 @@ final class Watch {
 
     private final long id;
     private final String groupId;
+    private final KeyRange range;
+    private final boolean isPositionsOnly;
     private final long deadlineNanos;
     private final Consumer<Response> onResponse;
 
@@ -40,14 +45,16 @@ final class Watch {
     Watch(
             long id,
             String groupId,
-            long afterPosition,
+            WatchRequest request,
             long firstPosition,
             long deadlineNanos,
             Consumer<Response> onResponse) {
         this.id = id;
         this.groupId = groupId;
-        this.position = afterPosition;
-        this.nextPosition = afterPosition == 0 ? firstPosition : afterPosition + 1;
+        this.range = request.getRange();
+        this.isPositionsOnly = request.getIsPositionsOnly();
+        this.position = request.getAfterPosition();
+        this.nextPosition = position == 0 ? firstPosition : position + 1;
         this.deadlineNanos = deadlineNanos;
         this.onResponse = onResponse;
     }
@@ -68,6 +75,10 @@ final class Watch {
         return deadlineNanos;
     }
 
+    boolean isPositionsOnly() {
+        return isPositionsOnly;
+    }
+
     boolean hasResponse() {
         return response != null;
     }
@@ -79,16 +90,34 @@ final class Watch {
         } else if (entry.isRestore()) {
             reportError(ErrorCode.POSITION_TOO_OLD, "The group was restored at position " + nextPosition);
         } else if (response == null || (!response.hasError() && responseBytes < MAX_RESPONSE_BYTES)) {
-            response = response == null ? Response.newBuilder() : response;
-            position = nextPosition++;
-            if (entry.change().getMutationsCount() > 0) {
-                response.addChanges(entry.change());
-                responseBytes += entry.change().getSerializedSize();
-            }
+            addChange(entry.selectRange(range), entry.hasValues());
         }
     }
 
-    void reportGap() {
+    private void addChange(Change change, boolean hasValues) {
+        if (change.getMutationsCount() > 0 && !hasValues) {
+            reportGap();
+            return;
+        }
+        response = response == null ? Response.newBuilder() : response;
+        position = nextPosition++;
+        if (change.getMutationsCount() > 0) {
+            response.addChanges(change);
+            responseBytes += change.getSerializedSize();
+        }
+    }
+
+    /** Reports that the group has reached {@code latestPosition}, without the entries. Only a watch of positions survives that. */
+    void skipEntries(long latestPosition) {
+        if (!isPositionsOnly) {
+            reportGap();
+        } else if (response == null || !response.hasError()) {
+            position = latestPosition;
+            response = Response.newBuilder().addChanges(Change.newBuilder().setPosition(position));
+        }
+    }
+
+    private void reportGap() {
         reportError(ErrorCode.POSITION_TOO_OLD, "This node does not retain the changes after position " + position);
     }
 

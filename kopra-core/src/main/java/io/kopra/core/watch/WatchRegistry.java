@@ -3,8 +3,8 @@ package io.kopra.core.watch;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +50,13 @@ public final class WatchRegistry {
         return firstWatches.containsKey(groupId);
     }
 
-    /** Responds now from the history if the replica is past {@code afterPosition}; otherwise waits. */
+    /** Responds now from the history if the replica is past the watched position; otherwise waits. */
     public void addWatch(
-            String groupId, long afterPosition, LogEnd logEnd, long deadlineNanos, Consumer<Response> onResponse) {
-        Watch watch =
-                new Watch(nextWatchId++, groupId, afterPosition, logEnd.firstPosition(), deadlineNanos, onResponse);
-        if (logEnd.position() > afterPosition) {
+            String groupId, WatchRequest request, LogEnd logEnd, long deadlineNanos, Consumer<Response> onResponse) {
+        Watch watch = new Watch(nextWatchId++, groupId, request, logEnd.firstPosition(), deadlineNanos, onResponse);
+        if (logEnd.position() > watch.getPosition() && watch.isPositionsOnly()) {
+            watch.skipEntries(logEnd.position());
+        } else if (logEnd.position() > watch.getPosition()) {
             readHistory(watch, logEnd);
         } else if (getWatchCount() >= maxWatchCount) {
             watch.reportError(ErrorCode.OVERLOADED, "The node has reached its limit of " + maxWatchCount + " watches");
@@ -78,8 +79,8 @@ public final class WatchRegistry {
     public long handleCommit(String groupId, long position, long previousOffset, ByteString effects) {
         CommittedEntry entry = null;
         for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
-            if (watch.getPosition() < position) {
-                entry = entry == null ? CommittedEntry.decodeEntry(position, effects) : entry;
+            if (watch.getPosition() < position && !watch.isPositionsOnly()) {
+                entry = entry == null ? CommittedEntry.decodeEntry(position, effects, true) : entry;
                 queueResponse(watch);
                 watch.addEntry(entry);
             }
@@ -87,12 +88,12 @@ public final class WatchRegistry {
         return history.appendChange(groupId, position, previousOffset, effects);
     }
 
-    /** Ends the watches that missed an entry, because the replica skipped it or installed a snapshot. */
+    /** Answers the watches of positions, and ends the others if the replica skipped an entry or installed a snapshot. */
     public void handleCommitPosition(String groupId, long commitPosition) {
         for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
             if (watch.getPosition() < commitPosition) {
                 queueResponse(watch);
-                watch.reportGap();
+                watch.skipEntries(commitPosition);
             }
         }
     }
@@ -122,19 +123,12 @@ public final class WatchRegistry {
         HistoryRange range = new HistoryRange(watch.getGroupId(), position, logEnd);
         if (!range.equals(lastReadRange)) {
             lastReadRange = range;
-            lastReadEntries = new ArrayList<>();
-            for (ByteString effects : history.readEffects(
-                    watch.getGroupId(),
-                    logEnd.position(),
-                    logEnd.historyOffset(),
-                    position,
-                    Watch.MAX_RESPONSE_BYTES)) {
-                lastReadEntries.add(CommittedEntry.decodeEntry(++position, effects));
-            }
+            lastReadEntries = history.readEntries(
+                    watch.getGroupId(), logEnd.position(), logEnd.historyOffset(), position, Watch.MAX_RESPONSE_BYTES);
         }
         lastReadEntries.forEach(watch::addEntry);
         if (lastReadEntries.isEmpty()) {
-            watch.reportGap();
+            watch.skipEntries(logEnd.position());
         }
     }
 

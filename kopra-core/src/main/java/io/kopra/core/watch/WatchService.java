@@ -2,6 +2,7 @@ package io.kopra.core.watch;
 
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.NodeContext;
 import io.kopra.core.NodeSettings;
 import io.kopra.core.catchup.Repairer;
@@ -13,6 +14,7 @@ import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.PendingCall;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Serves watch requests from this node's full replicas. */
@@ -20,13 +22,17 @@ public final class WatchService {
     /** The limit is otherwise half of the cache's capacity in groups, which follows the heap size. */
     private static final int MIN_WATCH_LIMIT = 1_000;
 
+    private static final long QUOTA_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
     private static final String NO_MAJORITY_MESSAGE = "The node cannot reach a majority of the group's voters";
 
     private final NodeContext context;
     private final LeaseHolder leases;
     private final CurrentReads currentReads;
     private final Repairer repairer;
+    private final ChangeHistory history;
     private final WatchRegistry registry;
+    private long quotaResetNanos;
 
     public WatchService(NodeContext context, LeaseHolder leases, CurrentReads currentReads, Repairer repairer) {
         this.context = context;
@@ -34,7 +40,7 @@ public final class WatchService {
         this.currentReads = currentReads;
         this.repairer = repairer;
         NodeSettings.Capacity capacity = context.runtime().settings().capacity();
-        ChangeHistory history = new ChangeHistory(
+        history = new ChangeHistory(
                 capacity.watchHistoryBytes(), context.runtime().environment().random());
         registry = new WatchRegistry(history, Math.max(MIN_WATCH_LIMIT, capacity.maxCachedGroups() / 2));
         context.replicas()
@@ -59,7 +65,8 @@ public final class WatchService {
     }
 
     private void startWatch(Replica replica, VoterSet voters, PendingCall call) {
-        long afterPosition = call.getRequest().getWatch().getAfterPosition();
+        WatchRequest request = call.getRequest().getWatch();
+        long afterPosition = request.getAfterPosition();
         long position = context.getClientPosition(replica);
         long deletionPosition = replica.getState().getLastDeletion().getPosition();
         if (afterPosition > position) {
@@ -69,7 +76,7 @@ public final class WatchService {
             return;
         }
         long offset = context.getPositionOffset(replica);
-        if (Math.max(afterPosition, offset) + 1 < deletionPosition) {
+        if (!request.getIsPositionsOnly() && Math.max(afterPosition, offset) + 1 < deletionPosition) {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
             return;
         }
@@ -83,7 +90,7 @@ public final class WatchService {
             onResponse = requireProgress(afterPosition, onResponse);
         }
         WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(offset + 1, position, replica.getHistoryOffset());
-        registry.addWatch(replica.getGroupId(), afterPosition, logEnd, deadlineNanos, onResponse);
+        registry.addWatch(replica.getGroupId(), request, logEnd, deadlineNanos, onResponse);
         repairIfBehind(replica);
     }
 
@@ -98,6 +105,10 @@ public final class WatchService {
 
     /** Called once per tick. It visits the watches that do not time out only while some shard lacks a majority. */
     public void expireWatches() {
+        if (context.getNowNanos() >= quotaResetNanos) {
+            quotaResetNanos = context.getNowNanos() + QUOTA_INTERVAL_NANOS;
+            history.resetQuotas();
+        }
         if (registry.getWatchCount() == 0) {
             return;
         }

@@ -25,6 +25,7 @@ import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
+import io.kopra.core.routing.LoadSampler;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.transaction.EvaluationContext;
@@ -57,6 +58,7 @@ public final class WritePipeline {
     private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
     private final JobQueue largeWrites;
     private final CrashSuspicion crashSuspicion;
+    private final LoadSampler conflictSampler = new LoadSampler();
 
     public WritePipeline(
             NodeContext context,
@@ -103,6 +105,11 @@ public final class WritePipeline {
         }
         elections.startElection(replica, true);
         advanceWrites(replica);
+    }
+
+    /** Returns the sampler of the commits that are refused as stale. */
+    public LoadSampler getConflictSampler() {
+        return conflictSampler;
     }
 
     public int countWaitingWrites(Replica replica) {
@@ -333,6 +340,9 @@ public final class WritePipeline {
             }
             long position = replica.getLastPosition() + entries.size();
             call.setMayTakeEffect(entry != null);
+            if (response.getError().getCode() == ErrorCode.STALE_POSITION) {
+                conflictSampler.countRequest(replica.getGroupId());
+            }
             if (entry != null || !tryAwaitTurn(queue, call, response)) {
                 queue.replies.add(new WriteQueue.Reply(call, response, position, entry != null));
             }
@@ -378,6 +388,7 @@ public final class WritePipeline {
 
     /** Abandons overdue procedures, and resumes the groups that wait for time or for the disk. Called once per tick. */
     public void retryWrites() {
+        conflictSampler.rotateWindowIfDue(context.getNowNanos());
         crashSuspicion.observePeers();
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
         queues.visitStates((replica, queue) -> {

@@ -4,9 +4,12 @@ import static io.kopra.core.transaction.TestCalls.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.transaction.RowSpace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ChangeHistoryTest {
@@ -23,21 +26,24 @@ class ChangeHistoryTest {
         for (int step = 0; step < 30_000; step++) {
             int group = random.nextInt(10) == 0 ? random.nextInt(logs.size()) : 0;
             List<ByteString> log = logs.get(group);
-            byte[] effects = new byte[random.nextInt(100)];
-            random.nextBytes(effects);
-            log.add(ByteString.copyFrom(effects));
+            byte[] value = new byte[random.nextInt(24)];
+            random.nextBytes(value);
+            log.add(encodePut("key", ByteString.copyFrom(value)));
             offsets[group] = history.appendChange("group" + group, log.size(), offsets[group], log.getLast());
             if (step % 20 == 0) {
                 int lagCount = 1 + random.nextInt(Math.min(log.size(), 5_000));
                 int afterPosition = log.size() - lagCount;
-                List<ByteString> read = history.readEffects(
+                List<CommittedEntry> read = history.readEntries(
                         "group" + group, log.size(), offsets[group], afterPosition, Integer.MAX_VALUE);
                 if (read.isEmpty()) {
                     assertThat(lagCount).isGreaterThan(group == 0 ? 2_500 : 50);
                     missCount++;
                 } else {
                     int expectedCount = Math.min(lagCount, ChangeHistory.MAX_READ_ENTRIES);
-                    assertThat(read).isEqualTo(log.subList(afterPosition, afterPosition + expectedCount));
+                    assertThat(read)
+                            .isEqualTo(IntStream.range(afterPosition, afterPosition + expectedCount)
+                                    .mapToObj(index -> CommittedEntry.decodeEntry(index + 1L, log.get(index), true))
+                                    .toList());
                 }
             }
         }
@@ -46,13 +52,36 @@ class ChangeHistoryTest {
 
     @Test
     void ignoresOffsetsOfOtherProcessesGroupsAndPositions() {
-        ByteString effects = encodeText("effects");
+        ByteString effects = encodePut("key", ByteString.EMPTY);
         long earlierOffset = new ChangeHistory(CAPACITY_BYTES, random).appendChange("group", 1, 0, effects);
         long offset = history.appendChange("group", 1, 0, effects);
 
-        assertThat(history.readEffects("group", 1, offset, 0, 1)).containsExactly(effects);
-        assertThat(history.readEffects("group", 1, earlierOffset, 0, 1)).isEmpty();
-        assertThat(history.readEffects("other", 1, offset, 0, 1)).isEmpty();
-        assertThat(history.readEffects("group", 2, offset, 1, 1)).isEmpty();
+        assertThat(history.readEntries("group", 1, offset, 0, 1))
+                .containsExactly(CommittedEntry.decodeEntry(1, effects, true));
+        assertThat(history.readEntries("group", 1, earlierOffset, 0, 1)).isEmpty();
+        assertThat(history.readEntries("other", 1, offset, 0, 1)).isEmpty();
+        assertThat(history.readEntries("group", 2, offset, 1, 1)).isEmpty();
+    }
+
+    @Test
+    void uploadOfOneGroupEvictsNeitherSmallNorLargeEntriesOfAnother() {
+        ChangeHistory largeHistory = new ChangeHistory(4 << 20, random);
+        ByteString flags = encodePut("flags", ByteString.EMPTY);
+        ByteString body = encodePut("body", ByteString.copyFrom(new byte[20_000]));
+        long offset = largeHistory.appendChange("reader", 2, largeHistory.appendChange("reader", 1, 0, flags), body);
+
+        for (long position = 1, uploadOffset = 0; position <= 1_000; position++) {
+            uploadOffset = largeHistory.appendChange("uploader", position, uploadOffset, body);
+        }
+
+        assertThat(largeHistory.readEntries("reader", 2, offset, 0, Integer.MAX_VALUE))
+                .containsExactly(CommittedEntry.decodeEntry(1, flags, true), CommittedEntry.decodeEntry(2, body, true));
+    }
+
+    private static ByteString encodePut(String key, ByteString value) {
+        return Effects.newBuilder()
+                .addMutations(RowSpace.USER.createPut(encodeText(key), value))
+                .build()
+                .toByteString();
     }
 }

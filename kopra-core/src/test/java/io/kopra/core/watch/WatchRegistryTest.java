@@ -15,6 +15,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.transaction.TestCalls;
 import io.kopra.core.transaction.TestGroup;
 import java.util.ArrayList;
@@ -65,11 +66,65 @@ class WatchRegistryTest {
         commitEntry(createPut("large", "x".repeat(10_000)));
         registry.sendResponses(0);
         addWatch(1);
+        addWatch(2);
 
         assertThat(responses.get(0).getChangesList())
                 .extracting(Change::getPosition)
                 .containsExactly(2L, 3L);
-        assertThat(responses.get(1).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+        assertThat(responses.get(1).getPosition()).isEqualTo(2);
+        assertThat(responses.get(2).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @Test
+    void rangeWatchGetsOnlyItsKeysAndPassesEntriesWhoseValuesAreNotRetained() {
+        addWatch(createRangeWatch("b", "c"));
+        commitEntry(createPut("a", "1"));
+        commitEntry(createPut("c", "x".repeat(10_000)));
+        commitEntry(createPut("b", "2"));
+        commitEntry(createGroupDelete());
+        registry.sendResponses(0);
+        addWatch(createRangeWatch("b", "c"));
+        addWatch(createRangeWatch("b", "").setAfterPosition(1));
+
+        Response expected = Response.newBuilder()
+                .setPosition(4)
+                .addChanges(createChange(3, Mutations.createPut(encodeText("b"), encodeText("2"))))
+                .addChanges(createChange(
+                        4,
+                        Mutations.createDeleteRange(createRangeWatch("b", "c").getRange())))
+                .build();
+        assertThat(responses).startsWith(expected, expected);
+        assertThat(responses.get(2).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @Test
+    void rangeWatchEndsAtAnEntryWhoseKeysAreNotRetained() {
+        CommitRequest.Builder commit = createPut("a".repeat(4_000), "1");
+        commit.getWritesBuilder()
+                .addMutations(Mutations.createDelete(encodeText("c".repeat(4_000))))
+                .addMutations(Mutations.createDelete(encodeText("b")));
+        commitEntry(commit);
+
+        addWatch(createRangeWatch("b", "c"));
+
+        assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @Test
+    void watchOfPositionsSkipsToTheLatestOneWithoutHistory() {
+        addWatch(WatchRequest.newBuilder().setIsPositionsOnly(true));
+        group.submitCall(createCall(createPut("skipped", "1")));
+        commitEntry(createPut("large", "x".repeat(10_000)));
+        commitEntry(createRestoreChunk(1, 0, "key", true));
+        registry.handleCommitPosition(GROUP_ID, 3);
+        registry.sendResponses(0);
+        addWatch(WatchRequest.newBuilder().setIsPositionsOnly(true));
+
+        Response expected = Response.newBuilder()
+                .setPosition(3)
+                .addChanges(Change.newBuilder().setPosition(3))
+                .build();
+        assertThat(responses).containsExactly(expected, expected);
     }
 
     @Test
@@ -110,7 +165,12 @@ class WatchRegistryTest {
     void endsEachWatchOnceByLimitFailureOrTimeout() {
         addWatch(0);
         addWatch(0);
-        registry.addWatch("other", 0, new WatchRegistry.LogEnd(1, 0, 0), DEADLINE_NANOS, responses::add);
+        registry.addWatch(
+                "other",
+                WatchRequest.getDefaultInstance(),
+                new WatchRegistry.LogEnd(1, 0, 0),
+                DEADLINE_NANOS,
+                responses::add);
         addWatch(0);
         registry.failWatches("other"::equals, ErrorCode.NO_MAJORITY, "test");
         registry.sendResponses(DEADLINE_NANOS);
@@ -130,9 +190,17 @@ class WatchRegistryTest {
         return Change.newBuilder().setPosition(position).addMutations(mutation).build();
     }
 
+    private static WatchRequest.Builder createRangeWatch(String start, String end) {
+        return WatchRequest.newBuilder().setRange(KeyRanges.createRange(encodeText(start), encodeText(end)));
+    }
+
     private void addWatch(long afterPosition) {
+        addWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition));
+    }
+
+    private void addWatch(WatchRequest.Builder request) {
         WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(1, group.getPosition(), historyOffset);
-        registry.addWatch(GROUP_ID, afterPosition, logEnd, DEADLINE_NANOS, responses::add);
+        registry.addWatch(GROUP_ID, request.build(), logEnd, DEADLINE_NANOS, responses::add);
     }
 
     private void commitEntry(CommitRequest.Builder commit) {

@@ -15,10 +15,15 @@ public final class NodeMonitor {
     /** The event loop publishes every second, so this much silence means that it is stuck. */
     private static final long LIVENESS_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+    private static final long DEAD_LETTER_LOG_INTERVAL_NANOS =
+            Duration.ofMinutes(1).toNanos();
+
     private volatile NodeStatus status = NodeStatus.getDefaultInstance();
     private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
     private volatile long publishedNanos;
     private volatile boolean isDraining;
+    private long loggedDeadLetterCount;
+    private long nextDeadLetterLogNanos = System.nanoTime();
 
     /** The state is unspecified while the node recovers from its disk. */
     public NodeStatus getStatus() {
@@ -56,6 +61,20 @@ public final class NodeMonitor {
         }
         publishedNanos = System.nanoTime();
         status = newStatus;
+        logDeadLetters(newStatus);
+    }
+
+    private void logDeadLetters(NodeStatus newStatus) {
+        long count = newStatus.getDeadLetterCount();
+        if (count <= loggedDeadLetterCount) {
+            loggedDeadLetterCount = count;
+        } else if (publishedNanos - nextDeadLetterLogNanos >= 0) {
+            loggedDeadLetterCount = count;
+            nextDeadLetterLogNanos = publishedNanos + DEAD_LETTER_LOG_INTERVAL_NANOS;
+            LOGGER.warning(
+                    "Messages have become dead letters; see `kopra dead-letter list`: deadLetterCount=%d, groupCount=%d"
+                            .formatted(count, newStatus.getDeadLetterGroupCount()));
+        }
     }
 
     public void publishShardMap(ShardMap newShardMap) {

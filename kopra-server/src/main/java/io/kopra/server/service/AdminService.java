@@ -73,10 +73,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
 
     @Override
     public void describeReplica(DescribeReplicaRequest request, StreamObserver<ReplicaStatus> responses) {
-        runOnLoop(
-                Priority.CLIENT,
-                responses,
-                onResult -> node.describeReplica(request.getGroupId(), request.getIncludesChecksum(), onResult));
+        runOnLoop(Priority.CLIENT, responses, onResult -> node.describeReplica(request, onResult));
     }
 
     @Override

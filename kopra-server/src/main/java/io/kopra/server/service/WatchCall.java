@@ -8,7 +8,6 @@ import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
-import io.kopra.api.proto.WatchRequest;
 import io.kopra.server.loop.EventLoop;
 import java.io.InputStream;
 
@@ -83,7 +82,7 @@ final class WatchCall extends SingleRequestCall {
         sendMessage(response);
         isNextRequestDue = true;
         request = request.toBuilder()
-                .setWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition))
+                .setWatch(request.getWatch().toBuilder().setAfterPosition(afterPosition))
                 .build();
         onReady();
     }

@@ -1,0 +1,100 @@
+package io.kopra.core;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.replica.Replica;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the dead letters of the groups whose home is this node, so that the sum over a cluster counts each once. One
+ * paced scan of the stored headers finds those from before the process started. Past a limit on the number of groups,
+ * the totals are lower bounds.
+ */
+final class DeadLetterCounts {
+    private static final int HEADERS_PER_TICK = 2_048;
+
+    /** The limit is otherwise a fraction of the cache's capacity in groups, which follows the heap size. */
+    private static final int MIN_GROUP_LIMIT = 100;
+
+    private final NodeContext context;
+    private final int maxGroupCount;
+    private final Map<String, Long> countsByGroupId = new HashMap<>();
+    private long deadLetterCount;
+    private long shardMapVersion;
+    private boolean hasOmittedGroups;
+    private boolean isReading;
+
+    /** Null unless a scan is under way. */
+    private @Nullable ByteString nextPageToken = ByteString.EMPTY;
+
+    DeadLetterCounts(NodeContext context) {
+        this.context = context;
+        maxGroupCount = Math.max(
+                MIN_GROUP_LIMIT, context.runtime().settings().capacity().maxCachedGroups() / 8);
+    }
+
+    void fillStatus(NodeStatus.Builder status) {
+        status.setDeadLetterCount(deadLetterCount).setDeadLetterGroupCount(countsByGroupId.size());
+    }
+
+    void updateCount(Replica replica) {
+        GroupState state = replica.getState();
+        if (state.getDeadLetterCount() == 0 && countsByGroupId.isEmpty()) {
+            return;
+        }
+        removeGroup(replica.getGroupId());
+        if (state.getDeadLetterCount() == 0
+                || state.getPlacement().getHomeSite() != context.getSite()
+                || context.topology().findVoters(replica.getShard()) == null) {
+            return;
+        }
+        if (countsByGroupId.size() < maxGroupCount) {
+            countsByGroupId.put(replica.getGroupId(), state.getDeadLetterCount());
+            deadLetterCount += state.getDeadLetterCount();
+        } else {
+            hasOmittedGroups = true;
+        }
+    }
+
+    void runTick() {
+        Topology topology = context.topology();
+        if (shardMapVersion != topology.getShardMap().getVersion()) {
+            shardMapVersion = topology.getShardMap().getVersion();
+            countsByGroupId.keySet().stream()
+                    .filter(groupId -> topology.findVoters(topology.computeShard(groupId)) == null)
+                    .toList()
+                    .forEach(this::removeGroup);
+        }
+        if (nextPageToken == null && hasOmittedGroups && countsByGroupId.size() <= maxGroupCount / 2) {
+            hasOmittedGroups = false;
+            context.replicas().storeAllReplicas(() -> nextPageToken = ByteString.EMPTY);
+        }
+        if (nextPageToken != null && !isReading) {
+            readPage(nextPageToken);
+        }
+    }
+
+    private void readPage(ByteString pageToken) {
+        ListGroupsRequest request = ListGroupsRequest.newBuilder()
+                .setPageToken(pageToken)
+                .setRequiresDeadLetters(true)
+                .build();
+        isReading = true;
+        context.runtime().queryStore(snapshot -> Inspector.readGroupPage(snapshot, request, HEADERS_PER_TICK), page -> {
+            isReading = false;
+            nextPageToken = page.getNextPageToken().isEmpty() ? null : page.getNextPageToken();
+            // A stored header may be older than its replica.
+            page.getGroupIdsList().forEach(groupId -> context.replicas().withReplica(groupId, this::updateCount));
+        });
+    }
+
+    private void removeGroup(String groupId) {
+        Long count = countsByGroupId.remove(groupId);
+        deadLetterCount -= count == null ? 0 : count;
+    }
+}

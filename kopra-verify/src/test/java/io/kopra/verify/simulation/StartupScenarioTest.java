@@ -14,6 +14,7 @@ import com.google.common.collect.Maps;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
@@ -21,14 +22,16 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
-import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.MachineData;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +86,65 @@ class StartupScenarioTest {
         healB.run();
         assertCommitSurvives();
         assertThat(getStatus(C).getMemberId()).isEqualTo(6);
+    }
+
+    @Test
+    void nodeFetchesALostVoteForAnEntryThatItsPeerHasCommitted() {
+        MachineData.Backup backup = getData(C).createBackup();
+        Runnable reveal = hideProgress(List.of(C));
+        script.commitWrite(A);
+        script.runFor(ROUND_TRIP_NANOS);
+
+        rollBackWithoutA(backup, reveal);
+
+        assertThat(script.describeReplica(GROUP_ID, C).getCommitPosition()).isEqualTo(2);
+    }
+
+    /** The vote of B precedes the cursor on the disk of C, and C completes the majority only afterwards. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeFetchesAVoteThatItsPeerCastLongBeforeTheLostOne(boolean isPromise) {
+        String groupId = isPromise ? "new" : GROUP_ID;
+        Set<Integer> unreachedSites = new HashSet<>(List.of(C, D, E));
+        script.dropMessages(
+                sent -> sent.message().getGroupId().equals(groupId) && unreachedSites.contains(sent.receiverSite()));
+        script.submit(A, script.createWrite(groupId));
+        script.createGroups(List.of("later"));
+        script.runFor(LEASE_NANOS);
+        MachineData.Backup backup = getData(C).createBackup();
+        Runnable reveal = hideProgress(List.of(C));
+        unreachedSites.add(B);
+        unreachedSites.remove(C);
+        script.runUntil(() -> script.sentMessages.stream()
+                .anyMatch(sent -> sent.senderSite() == C
+                        && sent.message().getGroupId().equals(groupId)
+                        && (isPromise
+                                ? sent.message().hasPromise()
+                                : sent.message().getAccepted().getPosition() == 2)));
+        unreachedSites.add(C);
+
+        rollBackWithoutA(backup, reveal);
+
+        assertThat(script.describeReplica(groupId, C))
+                .extracting(ReplicaStatus::getLeaderSite, ReplicaStatus::getLastPosition)
+                .containsExactly("a", isPromise ? 0L : 2L);
+    }
+
+    /** The two incarnations' requests wait for the same checkpoint of each peer. */
+    @Test
+    void resyncEndsAfterARestartInTheMiddleOfAnEarlierOne() {
+        List<Runnable> resumeStores = Stream.of(A, B, D, E)
+                .map(site -> script.getHardware(site).hungStore.addHold())
+                .toList();
+        for (int count = 0; count < 2; count++) {
+            script.getMachine(C).cutPower().run();
+            script.runFor(LEASE_NANOS / 2);
+        }
+
+        resumeStores.forEach(Runnable::run);
+        script.runFor(LEASE_NANOS);
+
+        assertThat(getStatus(C).getState()).isEqualTo(NodeState.RUNNING);
     }
 
     @Test
@@ -281,10 +343,17 @@ class StartupScenarioTest {
             }
         });
 
-        for (int count = 0; count < 50; count++) {
+        // Two syncs end during a pause, so their votes share a frame.
+        Runnable resumeSyncs = script.getHardware(C).hungSync.addHold();
+        for (int count = 0; count < 2; count++) {
             script.submit(A, script.createWrite(GROUP_ID));
-            script.runFor(ROUND_TRIP_NANOS / 7);
+            script.runFor(ROUND_TRIP_NANOS);
         }
+        Runnable resumeLoop = script.getHardware(C).pause.addHold();
+        resumeSyncs.run();
+        script.runFor(ROUND_TRIP_NANOS);
+        resumeLoop.run();
+        script.runFor(ROUND_TRIP_NANOS);
 
         assertThat(margins).isNotEmpty().allMatch(margin -> margin >= 0);
     }
@@ -301,9 +370,21 @@ class StartupScenarioTest {
         return () -> restarts.forEach(Runnable::run);
     }
 
+    private void rollBackWithoutA(MachineData.Backup backup, Runnable reveal) {
+        script.isolateSites(A);
+        getData(C).restoreBackup(backup, false).run();
+        reveal.run();
+        awaitRunning(C);
+        assertThat(getStatus(C).getMemberId()).isEqualTo(3);
+    }
+
     private Runnable hideProgress(List<Integer> sites) {
-        return script.addRule(
-                LinkRule.cutLinks((sender, receiver) -> sites.contains(sender.getSite()) && receiver.getSite() != A));
+        return script.addRule(transmission -> {
+            if (sites.contains(transmission.getFrame().getSenderMemberId() - 1)
+                    && transmission.getReceiver().getSite() != A) {
+                transmission.dropFrame();
+            }
+        });
     }
 
     private Runnable withholdEntries(Integer... sites) {

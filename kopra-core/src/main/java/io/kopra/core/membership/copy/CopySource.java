@@ -84,10 +84,7 @@ public final class CopySource {
     public void handleRequest(Member joiner, CopyRequest request) {
         if (!isSourceFor(joiner, request)
                 || checkpoints.deferUnlessStored(
-                        joiner.getMemberId(),
-                        request.getResyncScope(),
-                        getShard(request).getEpoch(),
-                        () -> handleRequest(joiner, request))) {
+                        request.getResyncScope(), getShard(request).getEpoch(), () -> handleRequest(joiner, request))) {
             return;
         }
         if (request.hasListHeaders()) {

@@ -3,9 +3,8 @@ package io.kopra.core.membership.copy;
 import io.kopra.core.NodeContext;
 import io.kopra.core.proto.ResyncScope;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Holds back requests that scan the stored headers, until the store has every replica that they must see. A checkpoint
@@ -13,15 +12,16 @@ import java.util.Map;
  */
 final class HeaderCheckpoints {
     private static final int MAX_WAITING_REQUESTS = 4096;
+    private static final int MAX_RESYNCS = 1024;
 
     /** The state of this node when a checkpoint started. */
     private record Checkpoint(long index, long mapVersion, boolean isDiskVerified) {}
 
-    /** A member's incarnation that resyncs, and the first checkpoint that started after this node heard from it. */
-    private record Requester(long runId, long minIndex) {}
-
     private final NodeContext context;
-    private final Map<Integer, Requester> requesters = new HashMap<>();
+
+    /** For each incarnation that resyncs, the first checkpoint that started after its first request. */
+    private final LinkedHashMap<Long, Long> minIndexesByRunId = new LinkedHashMap<>();
+
     private List<Runnable> waitingRequests = new ArrayList<>();
     private Checkpoint stored = new Checkpoint(0, 0, false);
     private long startedCount;
@@ -32,10 +32,10 @@ final class HeaderCheckpoints {
 
     /**
      * Returns false if the stored headers date from after the durable adoption of map {@code minMapVersion}, and from
-     * after the start of the member's resync if {@code scope} names one. Otherwise runs {@code retry} later.
+     * after the start of the resync if {@code scope} names one. Otherwise runs {@code retry} later.
      */
-    boolean deferUnlessStored(int memberId, ResyncScope scope, long minMapVersion, Runnable retry) {
-        long minIndex = scope.getRunId() == 0 ? 0 : registerRequester(memberId, scope.getRunId());
+    boolean deferUnlessStored(ResyncScope scope, long minMapVersion, Runnable retry) {
+        long minIndex = scope.getRunId() == 0 ? 0 : registerResync(scope.getRunId());
         if (stored.index() >= minIndex
                 && stored.mapVersion() >= minMapVersion
                 && stored.isDiskVerified() == context.topology().isDiskVerified()) {
@@ -50,13 +50,11 @@ final class HeaderCheckpoints {
         return true;
     }
 
-    private long registerRequester(int memberId, long runId) {
-        return requesters
-                .merge(
-                        memberId,
-                        new Requester(runId, startedCount + 1),
-                        (known, added) -> known.runId() == runId ? known : added)
-                .minIndex();
+    private long registerResync(long runId) {
+        if (minIndexesByRunId.size() > MAX_RESYNCS) {
+            minIndexesByRunId.pollFirstEntry();
+        }
+        return minIndexesByRunId.computeIfAbsent(runId, _ -> startedCount + 1);
     }
 
     private void startCheckpoint() {

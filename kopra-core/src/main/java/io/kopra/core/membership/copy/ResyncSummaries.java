@@ -63,7 +63,7 @@ final class ResyncSummaries {
         }
         if (scan != null && scan.scope.equals(scope) && scan.reply.getIsDiskVerified() == isDiskVerified) {
             sendReply(memberId, scan);
-        } else if (!checkpoints.deferUnlessStored(memberId, scope, mapVersion, () -> handleRequest(memberId, scope))) {
+        } else if (!checkpoints.deferUnlessStored(scope, mapVersion, () -> handleRequest(memberId, scope))) {
             scan = new HeaderScan(
                     scope,
                     ResyncSummary.newBuilder()

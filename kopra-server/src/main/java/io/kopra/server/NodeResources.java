@@ -9,6 +9,7 @@ import io.kopra.server.observe.NodeMetrics;
 import io.kopra.server.observe.NodeMonitor;
 import io.kopra.server.observe.ProcessUsage;
 import io.kopra.server.observe.RequestMetrics;
+import io.kopra.server.procedure.Procedures;
 import io.kopra.server.security.NodeTls;
 import io.kopra.server.transport.IoThreads;
 import io.kopra.storage.DataDirectory;
@@ -35,7 +36,8 @@ final class NodeResources implements Closeable {
     NodeResources(NodeConfig config, Supplier<Optional<StorageStatistics>> storageStatistics) throws IOException {
         TlsFiles tlsFiles = config.network().tls();
         tls = tlsFiles == null ? null : new NodeTls(tlsFiles);
-        procedures = Procedures.loadProcedures(config.procedureJars());
+        procedures = Procedures.loadSupervisedProcedures(
+                config.procedureJars(), config.protocol().timing().procedureTimeout(), new CompositeMeterRegistry());
         dataDirectory = closer.register(DataDirectory.open(config.storage().dataDirectory()));
         try {
             String metricsAddress = config.network().metricsAddress();

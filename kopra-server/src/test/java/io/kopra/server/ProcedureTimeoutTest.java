@@ -20,6 +20,7 @@ import io.kopra.client.ReadMode;
 import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.procedure.ProceduresTest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

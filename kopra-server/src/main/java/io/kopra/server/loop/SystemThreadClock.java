@@ -9,12 +9,14 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Reads a platform thread's CPU time, state and stack from the JVM. */
-record SystemThreadClock(Thread thread) implements ThreadClock {
+public record SystemThreadClock(Thread thread) implements ThreadClock {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** The classes of the store, of class loading and of call site linkage, by the start of their names. */
+    /** The classes of the store, of the link to a child process, of class loading and of call site linkage, by the start of their names. */
     private static final List<String> NODE_CLASS_PREFIXES = List.of(
             DiskStorage.class.getPackageName() + ".",
+            "io.kopra.server.procedure.IsolatedRunner",
+            "io.kopra.server.procedure.CallConnection",
             ClassLoader.class.getName(),
             "java.lang.invoke.MethodHandleNatives");
 

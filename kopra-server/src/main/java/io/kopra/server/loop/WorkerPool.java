@@ -22,10 +22,11 @@ final class WorkerPool implements Workers {
     /** A worker whose job has run this long no longer counts as draining the queue. */
     static final long BLOCKED_NANOS = Duration.ofMillis(1).toNanos();
 
-    /** Bounds the threads that run jobs, not counting those whose job has run for {@link #STUCK_NANOS}. */
+    /** Bounds the threads that run jobs, not counting those whose job waits by choice or has run for {@link #STUCK_NANOS}. */
     static final int MAX_RUNNING_THREADS = 64;
 
     private static final long STUCK_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long WAIT_CHECK_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
     private static final int MAX_THREADS = 1024;
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
@@ -110,6 +111,7 @@ final class WorkerPool implements Workers {
         }
         int drainingCount = 0;
         int blockedCount = 0;
+        int limitedCount = 0;
         for (Worker worker : workers) {
             long jobStartNanos = worker.jobStartNanos.get();
             long elapsedNanos = nowNanos - jobStartNanos;
@@ -117,11 +119,15 @@ final class WorkerPool implements Workers {
                 drainingCount++;
             } else if (jobStartNanos != IDLE && elapsedNanos < STUCK_NANOS) {
                 blockedCount++;
+                // The check reads a stack, so it is skipped while the limit is far off.
+                boolean isWaiting =
+                        limitedCount >= MAX_RUNNING_THREADS / 4 && worker.isWaitingByChoice(jobStartNanos, nowNanos);
+                limitedCount += isWaiting ? 0 : 1;
             }
         }
         // Matching the blocked workers doubles the pool at each call while a run of slow jobs lasts.
         long neededCount = Math.max(1 + jobCount * meanJobNanos / TARGET_DRAIN_NANOS, blockedCount);
-        wakeWorkers(Math.min(Math.min(neededCount, jobCount), MAX_RUNNING_THREADS - blockedCount) - drainingCount);
+        wakeWorkers(Math.min(Math.min(neededCount, jobCount), MAX_RUNNING_THREADS - limitedCount) - drainingCount);
         return true;
     }
 
@@ -196,12 +202,25 @@ final class WorkerPool implements Workers {
         private final AtomicLong jobStartNanos = new AtomicLong(WOKEN);
         private final Thread thread;
 
+        // Used by the event loop only.
+        private long waitCheckNanos;
+        private boolean wasWaiting;
+
         Worker(int index) {
             thread = Thread.ofPlatform()
                     .name("kopra-worker-" + index)
                     .daemon()
                     .uncaughtExceptionHandler(WorkerPool.this::reportFailure)
                     .unstarted(this::runJobs);
+        }
+
+        /** Returns whether the job was seen in a sleep, a lock or a socket call of its own, which needs no processor. */
+        boolean isWaitingByChoice(long startNanos, long nowNanos) {
+            if (waitCheckNanos < startNanos || (!wasWaiting && nowNanos - waitCheckNanos > WAIT_CHECK_INTERVAL_NANOS)) {
+                waitCheckNanos = nowNanos;
+                wasWaiting = new SystemThreadClock(thread).isBlockedByJob();
+            }
+            return wasWaiting;
         }
 
         private void runJobs() {

@@ -1,4 +1,4 @@
-package io.kopra.server;
+package io.kopra.server.procedure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
 import io.kopra.core.transaction.ProcedureAbortedException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -21,7 +24,7 @@ import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ProceduresTest {
+public class ProceduresTest {
     @TempDir
     private Path directory;
 
@@ -65,30 +68,36 @@ class ProceduresTest {
 
     @Test
     void refusesCallsWhileTooManyHaveNotReturned() throws InterruptedException {
-        CountDownLatch started = new CountDownLatch(Procedures.MAX_CONCURRENT_CALLS);
+        CountDownLatch started = new CountDownLatch(SupervisedProcedure.MAX_CONCURRENT_CALLS);
         CountDownLatch released = new CountDownLatch(1);
-        Procedure procedure = new Procedures.LimitedProcedure(new Echo() {
+        Procedure blockingEcho = new Echo() {
             @Override
             public ByteString execute(Transaction transaction, ByteString argument) {
                 started.countDown();
                 Uninterruptibles.awaitUninterruptibly(released);
                 return argument;
             }
-        });
+        };
+        Procedure procedure = new SupervisedProcedure(
+                blockingEcho,
+                MemoryLimits.computeForHeap(1 << 30),
+                new IsolatedRunner(new ChildProcess.Settings(List.of(), Duration.ZERO, 0)),
+                new ProcedureMetrics("echo", new SimpleMeterRegistry()));
+        Transaction transaction = new BufferedTransaction("g", 0, null);
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int index = 0; index < Procedures.MAX_CONCURRENT_CALLS; index++) {
-                executor.execute(() -> procedure.execute(null, ByteString.EMPTY));
+            for (int index = 0; index < SupervisedProcedure.MAX_CONCURRENT_CALLS; index++) {
+                executor.execute(() -> procedure.execute(transaction, ByteString.EMPTY));
             }
             started.await();
-            assertThatThrownBy(() -> procedure.execute(null, ByteString.EMPTY))
+            assertThatThrownBy(() -> procedure.execute(transaction, ByteString.EMPTY))
                     .isInstanceOf(ProcedureAbortedException.class)
                     .hasMessageContaining("have not returned");
             released.countDown();
         }
-        assertThat(procedure.execute(null, ByteString.EMPTY)).isEmpty();
+        assertThat(procedure.execute(transaction, ByteString.EMPTY)).isEmpty();
     }
 
-    static Path writeJar(Path directory, String className) throws IOException {
+    public static Path writeJar(Path directory, String className) throws IOException {
         Path jar = directory.resolve(className + ".jar");
         try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
             output.putNextEntry(new JarEntry("META-INF/services/" + Procedure.class.getName()));

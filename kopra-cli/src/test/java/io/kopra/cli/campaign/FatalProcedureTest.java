@@ -1,0 +1,102 @@
+package io.kopra.cli.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.cli.cluster.ClusterOptions;
+import io.kopra.cli.cluster.LocalCluster;
+import io.kopra.cli.cluster.OwnedCluster;
+import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** With three sites, a second exit would stop the cluster. */
+class FatalProcedureTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final String NAME = "halt";
+    private static final Key COUNT_KEY = Key.fromText("count");
+
+    /** Reflection evades the node's replacement of calls that exit. */
+    private static final String SOURCE = """
+            import com.google.protobuf.ByteString;
+            import io.kopra.api.*;
+
+            public class Halt implements Procedure {
+                public String getName() {
+                    return "halt";
+                }
+
+                public ByteString execute(Transaction transaction, ByteString argument) {
+                    try {
+                        if (!argument.isEmpty()) {
+                            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 9);
+                        }
+                    } catch (ReflectiveOperationException e) {
+                        throw new IllegalStateException(e);
+                    }
+                    return Counters.encodeCounter(transaction.addLong(Key.fromText("count"), 1));
+                }
+            }
+            """;
+
+    @Test
+    void messageThatKillsItsNodeBecomesOneDeadLetter(@TempDir Path directory) throws Exception {
+        ClusterOptions options = new ClusterOptions();
+        options.siteCount = 3;
+        options.nodeMemoryMib = 1024;
+        options.procedureJars = List.of(writeJar(directory));
+        try (OwnedCluster owner = OwnedCluster.startCluster(directory.resolve("cluster"), options);
+                KopraClient client = new KopraClient(owner.getCluster().loadClientConfig("a"))) {
+            client.runTransaction("sender", TIMEOUT, transaction -> {
+                        transaction.enqueueCall("receiver", NAME, ByteString.copyFromUtf8("now"));
+                        transaction.enqueueCall("receiver", NAME, ByteString.EMPTY);
+                    })
+                    .requireCommitted();
+
+            for (int pollCount = 0; pollCount < 600 && readCount(client) == 0; pollCount++) {
+                Thread.sleep(100);
+            }
+
+            assertThat(readCount(client)).isEqualTo(1);
+            assertThat(client.listDeadLetters("receiver", ByteString.EMPTY, TIMEOUT)
+                            .entries())
+                    .singleElement()
+                    .satisfies(entry -> assertThat(entry.deadLetter().getError().getMessage())
+                            .contains("status=9"));
+            LocalCluster cluster = owner.getCluster();
+            assertThat(cluster.findPid("a1")).isEmpty();
+            assertThat(cluster.findPid("b1")).isPresent();
+            assertThat(cluster.findPid("c1")).isPresent();
+        }
+    }
+
+    private static long readCount(KopraClient client) {
+        return Counters.decodeCounter(client.getValue("receiver", COUNT_KEY, ReadMode.CURRENT, TIMEOUT)
+                .value());
+    }
+
+    private static Path writeJar(Path directory) throws IOException {
+        Path content = directory.resolve("content");
+        Path services = Files.createDirectories(content.resolve("META-INF/services"));
+        Files.writeString(services.resolve("io.kopra.api.Procedure"), "Halt");
+        Path source = Files.writeString(content.resolve("Halt.java"), SOURCE);
+        Path jar = directory.resolve("halt.jar");
+        runTool("javac", "-cp", System.getProperty("java.class.path"), source.toString());
+        runTool("jar", "cf", jar.toString(), "-C", content.toString(), ".");
+        return jar;
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
+}

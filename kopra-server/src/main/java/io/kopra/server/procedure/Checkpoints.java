@@ -1,0 +1,36 @@
+package io.kopra.server.procedure;
+
+/** The methods that {@link InstrumentingClassLoader} makes the code of procedure jars call. */
+public final class Checkpoints {
+    private static final int MIN_CHECKED_ARRAY_LENGTH = 8 << 10;
+
+    private Checkpoints() {}
+
+    /** Precedes each backward branch. */
+    public static void checkIteration() {
+        RunningCall call = RunningCall.findCurrentCall();
+        if (call != null) {
+            call.countIteration();
+        }
+    }
+
+    /** Precedes each allocation of a one-dimensional array, and returns {@code length}. */
+    public static int checkArrayLength(int length, int elementBytes) {
+        RunningCall call = length < MIN_CHECKED_ARRAY_LENGTH ? null : RunningCall.findCurrentCall();
+        if (call != null) {
+            call.checkLimits((long) length * elementBytes);
+        }
+        return length;
+    }
+
+    /** Replaces {@link System#exit}. */
+    @SuppressWarnings("DoNotCallSuggester") // Only generated code calls it.
+    public static void refuseExit(int status) {
+        throw new UnsupportedOperationException("A procedure must not exit the node's process: status=" + status);
+    }
+
+    /** Replaces {@link Runtime#exit} and {@link Runtime#halt}. */
+    public static void refuseExit(Runtime unusedRuntime, int status) {
+        refuseExit(status);
+    }
+}

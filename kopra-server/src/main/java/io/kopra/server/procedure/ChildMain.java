@@ -1,0 +1,87 @@
+package io.kopra.server.procedure;
+
+import io.kopra.api.Procedure;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The child process in which a node runs the calls that could kill it. */
+public final class ChildMain {
+    private static final Duration TICK = Duration.ofMillis(200);
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Code runs cold here, and without the optimizing compiler. */
+    private static final int TIMEOUT_FACTOR = 2;
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Set<ChildCall> calls = ConcurrentHashMap.newKeySet();
+    private final Path socketFile;
+    private final Duration timeout;
+    private final Map<String, Procedure> procedures;
+    private volatile long lastCallNanos = System.nanoTime();
+
+    private ChildMain(String[] arguments) throws IOException {
+        socketFile = Path.of(arguments[0]);
+        timeout = Duration.parse(arguments[1]).multipliedBy(TIMEOUT_FACTOR);
+        procedures = Procedures.loadProcedures(
+                Arrays.stream(arguments).skip(2).map(Path::of).toList());
+    }
+
+    /** The arguments are the socket file, the procedure timeout, and the jars. */
+    public static void main(String[] arguments) throws IOException {
+        ChildMain child = new ChildMain(arguments);
+        child.exitAfterTask(child::acceptCalls);
+        child.exitAfterTask(child::timeCalls);
+        // The node never writes to standard input, which closes however the node ends.
+        child.exitAfterTask(() -> System.in.read());
+    }
+
+    private void exitAfterTask(Callable<?> task) {
+        var _ = threads.submit(() -> {
+            try {
+                return task.call();
+            } finally {
+                ChildProcess.deleteSocketFile(socketFile);
+                Runtime.getRuntime().halt(0);
+            }
+        });
+    }
+
+    private boolean acceptCalls() throws IOException {
+        try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            server.bind(UnixDomainSocketAddress.of(socketFile));
+            System.out.println();
+            while (true) {
+                ChildCall call = new ChildCall(new CallConnection(server.accept()));
+                calls.add(call);
+                threads.execute(() -> {
+                    call.runProcedure(procedures);
+                    lastCallNanos = System.nanoTime();
+                    calls.remove(call);
+                });
+            }
+        }
+    }
+
+    /** Returns when the process is idle, or when a call is overdue, which only an exit is certain to stop. */
+    private boolean timeCalls() throws InterruptedException {
+        boolean hasOverdueCall = false;
+        while (!hasOverdueCall && (!calls.isEmpty() || System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos())) {
+            Thread.sleep(TICK);
+            for (ChildCall call : calls) {
+                hasOverdueCall |= call.abortIfOverdue(TICK, timeout);
+            }
+        }
+        return hasOverdueCall;
+    }
+}

@@ -1,0 +1,123 @@
+package io.kopra.server.procedure;
+
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.security.CodeSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.jar.Manifest;
+
+/** Loads the classes of procedure jars, with calls of {@link Checkpoints} at loops, array allocations and exits. */
+final class InstrumentingClassLoader extends URLClassLoader {
+    private static final ClassDesc CHECKPOINTS = ClassDesc.of(Checkpoints.class.getName());
+    private static final Set<String> EXIT_METHODS =
+            Set.of("java/lang/System.exit", "java/lang/Runtime.exit", "java/lang/Runtime.halt");
+
+    /**
+     * The inserted code changes no stack map frame, so the original frames are kept. Computing them would need every class
+     * that the code names, and a jar may lack optional ones.
+     */
+    private static final ClassFile CLASS_FILES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+
+    InstrumentingClassLoader(List<URL> jars, ClassLoader parent) {
+        super(jars.toArray(URL[]::new), parent);
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+        URL url = findResource(name.replace('.', '/') + ".class");
+        if (url == null) {
+            throw new ClassNotFoundException(name);
+        }
+        try {
+            byte[] bytes = instrumentClass(Resources.toByteArray(url));
+            JarURLConnection jar = (JarURLConnection) url.openConnection();
+            String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+            Manifest manifest = jar.getManifest();
+            if (manifest != null && getDefinedPackage(packageName) == null) {
+                definePackage(packageName, manifest, jar.getJarFileURL());
+            }
+            return defineClass(
+                    name, bytes, 0, bytes.length, new CodeSource(jar.getJarFileURL(), jar.getCertificates()));
+        } catch (IllegalArgumentException _) {
+            // A method would pass the JVM's limit of 64 KiB, or the class is malformed, which the JVM then reports.
+            return super.findClass(name);
+        } catch (IOException e) {
+            throw new ClassNotFoundException(name, e);
+        }
+    }
+
+    private static byte[] instrumentClass(byte[] bytes) {
+        return CLASS_FILES.transformClass(
+                CLASS_FILES.parse(bytes), ClassTransform.transformingMethods((method, element) -> {
+                    if (element instanceof CodeModel code) {
+                        method.withCode(builder -> instrumentCode(code, builder));
+                    } else {
+                        method.with(element);
+                    }
+                }));
+    }
+
+    private static void instrumentCode(CodeModel code, CodeBuilder builder) {
+        Set<Label> earlierLabels = new HashSet<>();
+        for (CodeElement element : code) {
+            switch (element) {
+                case LabelTarget target -> earlierLabels.add(target.label());
+                case BranchInstruction branch
+                when earlierLabels.contains(branch.target()) ->
+                    builder.invokestatic(CHECKPOINTS, "checkIteration", MTD_void);
+                case NewPrimitiveArrayInstruction array -> insertArrayCheck(builder, array.typeKind());
+                case NewReferenceArrayInstruction _ -> insertArrayCheck(builder, TypeKind.REFERENCE);
+                case InvokeInstruction call
+                when EXIT_METHODS.contains(
+                        call.owner().asInternalName() + "." + call.name().stringValue()) -> {
+                    MethodTypeDesc type = call.opcode() == Opcode.INVOKESTATIC
+                            ? call.typeSymbol()
+                            : call.typeSymbol()
+                                    .insertParameterTypes(0, call.owner().asSymbol());
+                    builder.invokestatic(CHECKPOINTS, "refuseExit", type);
+                    continue;
+                }
+                default -> {}
+            }
+            builder.with(element);
+        }
+        code.findAttribute(Attributes.stackMapTable())
+                .ifPresent(frames -> builder.with(StackMapTableAttribute.of(frames.entries())));
+    }
+
+    private static void insertArrayCheck(CodeBuilder builder, TypeKind elementKind) {
+        int elementBytes = switch (elementKind) {
+            case BOOLEAN, BYTE, VOID -> Byte.BYTES;
+            case CHAR, SHORT -> Short.BYTES;
+            case INT, FLOAT, REFERENCE -> Integer.BYTES;
+            case LONG, DOUBLE -> Long.BYTES;
+        };
+        builder.loadConstant(elementBytes)
+                .invokestatic(CHECKPOINTS, "checkArrayLength", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+    }
+}

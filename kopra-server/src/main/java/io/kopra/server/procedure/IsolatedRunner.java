@@ -1,0 +1,166 @@
+package io.kopra.server.procedure;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.KopraException;
+import io.kopra.api.ProcedureRefusedException;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ProcedureCall;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Writes;
+import io.kopra.core.proto.IsolatedCall;
+import io.kopra.core.proto.IsolatedEvent;
+import io.kopra.core.proto.IsolatedFailure;
+import io.kopra.core.transaction.ProcedureAbortedException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs calls in a child process, and serves their reads. Calls share one process. If that exits, each of its calls is
+ * repeated alone in a second one, and fails only if it also ends a process that has run nothing else. Thread-safe.
+ */
+final class IsolatedRunner {
+    /** The throwable of a procedure in a child process. */
+    private static final class ChildException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        private final IsolatedFailure failure;
+
+        ChildException(IsolatedFailure failure) {
+            this.failure = failure;
+        }
+
+        @Override
+        @SuppressWarnings("OverrideThrowableToString") // The caller sees the original class name, not this one.
+        public String toString() {
+            return failure.getDescription();
+        }
+
+        @Override
+        public void printStackTrace(PrintWriter writer) {
+            writer.print(failure.getStackTrace());
+        }
+    }
+
+    private final ChildProcess.Settings settings;
+    private final ReentrantLock exclusiveLock = new ReentrantLock(true);
+    private @Nullable ChildProcess sharedProcess;
+    private @Nullable ChildProcess exclusiveProcess;
+
+    IsolatedRunner(ChildProcess.Settings settings) {
+        this.settings = settings;
+    }
+
+    ByteString runProcedure(String name, Transaction transaction, ByteString argument) {
+        IsolatedCall call = IsolatedCall.newBuilder()
+                .setCall(ProcedureCall.newBuilder().setName(name).setArgument(argument))
+                .setGroupId(transaction.getGroupId())
+                .setPosition(transaction.getPosition())
+                .build();
+        try {
+            ByteString result = tryRunCall(getSharedProcess(), call, transaction);
+            return result != null ? result : runCallAlone(call, transaction);
+        } catch (IOException | InterruptedException e) {
+            throw new ProcedureAbortedException(
+                    ErrorCode.OVERLOADED, "Cannot run procedure '%s' in a child process: %s".formatted(name, e));
+        }
+    }
+
+    private synchronized ChildProcess getSharedProcess() throws IOException {
+        if (sharedProcess == null || !sharedProcess.isAlive()) {
+            sharedProcess = new ChildProcess(settings);
+        }
+        return sharedProcess;
+    }
+
+    private ByteString runCallAlone(IsolatedCall call, Transaction transaction)
+            throws IOException, InterruptedException {
+        exclusiveLock.lockInterruptibly();
+        try {
+            ByteString result = exclusiveProcess == null ? null : tryRunCall(exclusiveProcess, call, transaction);
+            if (result != null) {
+                return result;
+            }
+            ChildProcess process = new ChildProcess(settings);
+            exclusiveProcess = process;
+            result = tryRunCall(process, call, transaction);
+            if (result != null) {
+                return result;
+            }
+            throw process.hasExhaustedHeap()
+                    ? new KopraException(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "The call's heap is above the limit of " + settings.heapMib() + " MiB")
+                    : new IllegalStateException("The call ended its process: status=" + process.getExitStatus());
+        } finally {
+            exclusiveLock.unlock();
+        }
+    }
+
+    /** Returns null, with {@code transaction} unchanged, if {@code process} has exited. */
+    private static @Nullable ByteString tryRunCall(ChildProcess process, IsolatedCall call, Transaction transaction)
+            throws IOException, InterruptedException {
+        try (CallConnection connection = new CallConnection(process.openConnection())) {
+            connection.sendMessage(call);
+            while (true) {
+                IsolatedEvent event = connection.receiveMessage(IsolatedEvent.parser());
+                switch (event.getKindCase()) {
+                    case KIND_NOT_SET -> {}
+                    case QUERY -> connection.sendMessage(executeQuery(event.getQuery(), transaction));
+                    case FAILURE -> throw decodeFailure(event.getFailure());
+                    case ABORT ->
+                        throw new ProcedureAbortedException(
+                                event.getAbort().getCode(), event.getAbort().getMessage());
+                    case RESULT -> {
+                        applyWrites(event.getResult().getWrites(), transaction);
+                        return event.getResult().getValue();
+                    }
+                }
+            }
+        } catch (IOException e) {
+            if (process.awaitExit()) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    private static QueryResult executeQuery(Query query, Transaction transaction) {
+        if (query.hasScan()) {
+            return transaction.scanPage(query.getScan());
+        }
+        ByteString value = transaction.getValue(new Key(query.getGet()));
+        return value == null
+                ? QueryResult.getDefaultInstance()
+                : QueryResult.newBuilder().setValue(value).build();
+    }
+
+    private static void applyWrites(Writes writes, Transaction transaction) {
+        for (Mutation mutation : writes.getMutationsList()) {
+            switch (mutation.getKindCase()) {
+                case PUT ->
+                    transaction.putValue(
+                            new Key(mutation.getPut().getKey()),
+                            mutation.getPut().getValue());
+                case DELETE -> transaction.deleteRow(new Key(mutation.getDelete()));
+                case DELETE_RANGE -> transaction.deleteRange(mutation.getDeleteRange());
+                case KIND_NOT_SET -> throw new IllegalArgumentException("mutation has no kind");
+            }
+        }
+        writes.getMessagesList().forEach(transaction::enqueueMessage);
+    }
+
+    private static RuntimeException decodeFailure(IsolatedFailure failure) {
+        RequestError error = failure.getError();
+        if (!error.getRefusalCode().isEmpty()) {
+            return new ProcedureRefusedException(error.getRefusalCode(), error.getMessage());
+        }
+        return error.getCode() == ErrorCode.LIMIT_EXCEEDED ? new KopraException(error) : new ChildException(failure);
+    }
+}

@@ -1,0 +1,68 @@
+package io.kopra.server.procedure;
+
+import io.kopra.api.Procedure;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.URL;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.TreeMap;
+import java.util.jar.JarFile;
+
+/** Loads the procedures on the class path and in the configured jars. */
+public final class Procedures {
+    private Procedures() {}
+
+    /** Returns the procedures by name, each with its limits and metrics. */
+    public static Map<String, Procedure> loadSupervisedProcedures(
+            List<Path> jars, Duration timeout, MeterRegistry registry) throws IOException {
+        MemoryLimits limits = MemoryLimits.computeForHeap(Runtime.getRuntime().maxMemory());
+        return loadSupervisedProcedures(jars, timeout, registry, limits);
+    }
+
+    static Map<String, Procedure> loadSupervisedProcedures(
+            List<Path> jars, Duration timeout, MeterRegistry registry, MemoryLimits limits) throws IOException {
+        IsolatedRunner isolatedRunner =
+                new IsolatedRunner(new ChildProcess.Settings(jars, timeout, limits.getChildHeapMib()));
+        Map<String, Procedure> procedures = loadProcedures(jars);
+        procedures.replaceAll((name, procedure) ->
+                new SupervisedProcedure(procedure, limits, isolatedRunner, new ProcedureMetrics(name, registry)));
+        return Map.copyOf(procedures);
+    }
+
+    /** Returns the procedures by name. Their class loader stays open for the life of the process. */
+    static Map<String, Procedure> loadProcedures(List<Path> jars) throws IOException {
+        List<URL> urls = new ArrayList<>();
+        for (Path jar : jars) {
+            // A class loader skips a file that it cannot read.
+            try (JarFile _ = new JarFile(jar.toFile())) {
+                urls.add(jar.toUri().toURL());
+            } catch (IOException e) {
+                throw new IOException("Cannot read the procedure jar " + jar + ": " + e, e);
+            }
+        }
+        ClassLoader loader = new InstrumentingClassLoader(urls, Procedures.class.getClassLoader());
+        Map<String, Procedure> procedures = new TreeMap<>();
+        try {
+            for (Procedure procedure : ServiceLoader.load(Procedure.class, loader)) {
+                Procedure previous = procedures.put(procedure.getName(), procedure);
+                if (previous != null) {
+                    throw new IOException("Two procedures are named '%s': %s and %s"
+                            .formatted(
+                                    procedure.getName(),
+                                    previous.getClass().getName(),
+                                    procedure.getClass().getName()));
+                }
+            }
+        } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
+            String cause = e.getCause() == null ? "" : ": " + e.getCause();
+            throw new IOException("Cannot load a procedure: " + e + cause, e);
+        }
+        return procedures;
+    }
+}

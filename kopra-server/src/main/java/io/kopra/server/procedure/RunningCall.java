@@ -1,0 +1,227 @@
+package io.kopra.server.procedure;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.kopra.api.Key;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.execution.LargeJobException;
+import io.kopra.core.transaction.CallControl;
+import io.kopra.core.transaction.IsolationRequiredException;
+import io.kopra.core.transaction.ProcedureAbortedException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call in progress on its worker thread, and the transaction that its procedure sees. A call that must stop gets an
+ * {@link Error} from its next use of the transaction and its next checkpoint. A cancelled call is also interrupted.
+ */
+final class RunningCall implements Transaction {
+    private static final ThreadLocal<@Nullable RunningCall> CURRENT_CALL = new ThreadLocal<>();
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private static final long INTERRUPT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** A call that allocates less does not count toward {@link MemoryLimits}. */
+    private static final long UNCOUNTED_BYTES = 512 << 10;
+
+    /** Each of a call's first iterations is checked, because a buffer that doubles fills any heap in about 30. */
+    private static final int INITIAL_CHECKED_ITERATIONS = 64;
+
+    private static final int ITERATIONS_PER_CHECK = 16;
+    private static final int ITERATIONS_PER_STACK_CHECK = 1 << 16;
+
+    /** An Error, so that a procedure's handlers of exceptions let it pass. */
+    private static final class CallStoppedError extends Error {
+        private static final long serialVersionUID = 1L;
+
+        CallStoppedError() {
+            super("The node has stopped this call");
+        }
+    }
+
+    private final Thread thread = Thread.currentThread();
+    private final Transaction transaction;
+    private final CallControl control;
+    private final MemoryLimits memoryLimits;
+
+    private long iterationCount;
+    private long nextCheckIteration;
+    private long initialAllocatedBytes;
+    private long countedBytes;
+
+    /** Replaces the outcome of the call, whatever the procedure has caught. */
+    private @Nullable RuntimeException restartCause;
+
+    // Guarded by this.
+    private boolean isReadingRows;
+    private boolean isFinished;
+
+    /** The caller must call {@link #finishCall} on the same thread. */
+    RunningCall(Transaction transaction, CallControl control, MemoryLimits memoryLimits) {
+        this.transaction = transaction;
+        this.control = control;
+        this.memoryLimits = memoryLimits;
+    }
+
+    static @Nullable RunningCall findCurrentCall() {
+        return CURRENT_CALL.get();
+    }
+
+    void startCall() {
+        CURRENT_CALL.set(this);
+        control.setCancellationHandler(
+                () -> Thread.ofPlatform().name("kopra-canceller").daemon().start(this::interruptUntilFinished));
+        checkNotStopped();
+    }
+
+    /** Throws if the outcome of the procedure must be discarded. */
+    void finishCall() {
+        synchronized (this) {
+            isFinished = true;
+        }
+        boolean _ = Thread.interrupted();
+        CURRENT_CALL.set(null);
+        if (countedBytes > 0) {
+            boolean _ = memoryLimits.addAllocatedBytes(-countedBytes);
+        }
+        if (control.isCancelled()) {
+            throw new ProcedureAbortedException(ErrorCode.PROCEDURE_TIMEOUT, "The call was cancelled");
+        }
+        if (restartCause != null) {
+            throw restartCause;
+        }
+    }
+
+    void countIteration() {
+        if (++iterationCount >= nextCheckIteration) {
+            nextCheckIteration =
+                    iterationCount + (iterationCount < INITIAL_CHECKED_ITERATIONS ? 1 : ITERATIONS_PER_CHECK);
+            checkLimits(0);
+        }
+    }
+
+    /** Stops the call if it is cancelled, or must not allocate {@code requestedBytes} more in this process. */
+    void checkLimits(long requestedBytes) {
+        long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+        initialAllocatedBytes = initialAllocatedBytes == 0 ? allocatedBytes : initialAllocatedBytes;
+        long addedBytes = allocatedBytes - initialAllocatedBytes + requestedBytes - countedBytes;
+        if (addedBytes > UNCOUNTED_BYTES && restartCause == null) {
+            countedBytes += addedBytes;
+            restartCause = memoryLimits.addAllocatedBytes(addedBytes) ? null : new IsolationRequiredException();
+        }
+        if (isStopped() && isInitializingClass()) {
+            nextCheckIteration = iterationCount + ITERATIONS_PER_STACK_CHECK;
+        } else {
+            checkNotStopped();
+        }
+    }
+
+    private boolean isStopped() {
+        return restartCause != null || control.isCancelled();
+    }
+
+    private void checkNotStopped() {
+        if (isStopped()) {
+            throw new CallStoppedError();
+        }
+    }
+
+    /** A class whose static initializer fails stays unusable until the node restarts. */
+    private boolean isInitializingClass() {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
+    }
+
+    private void interruptUntilFinished() {
+        while (true) {
+            boolean isInitializingClass = isInitializingClass();
+            synchronized (this) {
+                if (isFinished) {
+                    return;
+                }
+                if (!isReadingRows && !isInitializingClass) {
+                    thread.interrupt();
+                }
+            }
+            LockSupport.parkNanos(INTERRUPT_INTERVAL_NANOS);
+        }
+    }
+
+    /** An interrupt would close the file channel that the store is reading, also one that the procedure has caused. */
+    private <T extends @Nullable Object> T readRows(Supplier<T> read) {
+        setReadingRows(true);
+        boolean _ = Thread.interrupted();
+        try {
+            checkNotStopped();
+            return read.get();
+        } catch (LargeJobException e) {
+            restartCause = e;
+            throw e;
+        } finally {
+            setReadingRows(false);
+        }
+    }
+
+    private synchronized void setReadingRows(boolean isReadingRows) {
+        this.isReadingRows = isReadingRows;
+    }
+
+    private Transaction getOpenTransaction() {
+        checkNotStopped();
+        return transaction;
+    }
+
+    @Override
+    public String getGroupId() {
+        return getOpenTransaction().getGroupId();
+    }
+
+    @Override
+    public long getPosition() {
+        return getOpenTransaction().getPosition();
+    }
+
+    @Override
+    public @Nullable ByteString getValue(Key key) {
+        return this.<@Nullable ByteString>readRows(() -> transaction.getValue(key));
+    }
+
+    @Override
+    public List<@Nullable ByteString> getValues(List<Key> keys) {
+        return this.<List<@Nullable ByteString>>readRows(() -> transaction.getValues(keys));
+    }
+
+    @Override
+    public QueryResult scanPage(Scan scan) {
+        return readRows(() -> transaction.scanPage(scan));
+    }
+
+    @Override
+    public void putValue(Key key, ByteString value) {
+        getOpenTransaction().putValue(key, value);
+    }
+
+    @Override
+    public void deleteRow(Key key) {
+        getOpenTransaction().deleteRow(key);
+    }
+
+    @Override
+    public void deleteRange(KeyRange range) {
+        getOpenTransaction().deleteRange(range);
+    }
+
+    @Override
+    public void enqueueMessage(QueueMessage message) {
+        getOpenTransaction().enqueueMessage(message);
+    }
+}

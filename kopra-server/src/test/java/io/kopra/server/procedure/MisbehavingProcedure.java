@@ -1,0 +1,109 @@
+package io.kopra.server.procedure;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.io.Resources;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Procedure;
+import io.kopra.api.ProcedureRefusedException;
+import io.kopra.api.Transaction;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+
+/** Increments a counter, does what its argument names, and returns the id of its process. It has no nested class. */
+public final class MisbehavingProcedure implements Procedure {
+    public static final String NAME = "misbehave";
+    public static final Key COUNT_KEY = Key.fromText("count");
+
+    /** Writes a jar with a copy of this class under another name of the same length, which no class path has. */
+    public static Path writeJar(Path directory) throws IOException {
+        String name = MisbehavingProcedure.class.getSimpleName();
+        String copyName = "X" + name.substring(1);
+        String classFile = Resources.toString(MisbehavingProcedure.class.getResource(name + ".class"), ISO_8859_1);
+        String className = MisbehavingProcedure.class.getName().replace(name, copyName);
+        Path jar = directory.resolve("misbehaving.jar");
+        try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+            output.putNextEntry(new JarEntry("META-INF/services/" + Procedure.class.getName()));
+            output.write(className.getBytes(ISO_8859_1));
+            output.putNextEntry(new JarEntry(className.replace('.', '/') + ".class"));
+            output.write(classFile.replace(name, copyName).getBytes(ISO_8859_1));
+        }
+        return jar;
+    }
+
+    @Override
+    public String getName() {
+        return NAME;
+    }
+
+    @Override
+    public ByteString execute(Transaction transaction, ByteString argument) {
+        transaction.addLong(COUNT_KEY, 1);
+        try {
+            runAction(transaction, argument.toStringUtf8());
+        } catch (ReflectiveOperationException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+        return Counters.encodeCounter(ProcessHandle.current().pid());
+    }
+
+    @SuppressWarnings({"SystemExitOutsideMain", "ModifiedButNotUsed"}) // These are the faults under test.
+    private static void runAction(Transaction transaction, String action)
+            throws ReflectiveOperationException, InterruptedException {
+        List<Object> retained = new ArrayList<>();
+        switch (action) {
+            case "throw" -> throw new IllegalStateException("a bug");
+            case "refuse" -> throw new ProcedureRefusedException("LOW_BALANCE", "The balance is 3");
+            case "exit" -> System.exit(9);
+            case "halt" -> Runtime.getRuntime().halt(9);
+            case "exit-by-reflection" ->
+                System.class.getMethod("exit", int.class).invoke(null, 9);
+            case "halt-by-reflection" ->
+                Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 9);
+            case "allocate-array" -> retained.add(new long[1 << 30]);
+            case "allocate-in-library" -> retained.add(ByteBuffer.allocate(1 << 30));
+            case "allocate-repeatedly" -> {
+                while (true) {
+                    retained.add("x".repeat(100_000));
+                }
+            }
+            case "allocate-garbage" -> {
+                for (int count = 0; count < 2_000; count++) {
+                    retained.clear();
+                    retained.add("x".repeat(100_000));
+                }
+            }
+            case "scan" ->
+                transaction.putLong(
+                        Key.fromText("rows"),
+                        transaction
+                                .scanRows(KeyRanges.ALL_KEYS, Integer.MAX_VALUE)
+                                .size());
+            case "sleep" -> Thread.sleep(Long.MAX_VALUE);
+            case "spin" -> {
+                while (true) {
+                    Thread.onSpinWait();
+                }
+            }
+            case "read-repeatedly" -> {
+                while (true) {
+                    try {
+                        transaction.getValue(Key.fromText("absent"));
+                    } catch (Throwable _) {
+                        // Not even this keeps the call running.
+                    }
+                }
+            }
+            default -> {}
+        }
+    }
+}

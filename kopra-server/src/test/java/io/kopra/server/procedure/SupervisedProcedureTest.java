@@ -1,0 +1,161 @@
+package io.kopra.server.procedure;
+
+import static io.kopra.server.Fixtures.TIMEOUT;
+import static io.kopra.server.procedure.MisbehavingProcedure.COUNT_KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.api.KopraException;
+import io.kopra.api.Mutations;
+import io.kopra.api.ProcedureRefusedException;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.transaction.CallControl;
+import io.kopra.core.transaction.ControlledProcedure;
+import io.kopra.core.transaction.IsolationRequiredException;
+import io.kopra.core.transaction.ProcedureAbortedException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SupervisedProcedureTest {
+    private static final MeterRegistry REGISTRY = new SimpleMeterRegistry();
+    private static final MemoryLimits LIMITS = MemoryLimits.computeForHeap(64 << 20);
+    private static final long OWN_PID = ProcessHandle.current().pid();
+
+    private static ControlledProcedure procedure;
+
+    private final CountDownLatch firstRead = new CountDownLatch(1);
+
+    /** Starts with a count of 41. */
+    private final BufferedTransaction transaction = new BufferedTransaction("g", 1, new RowReader() {
+        @Override
+        public ByteString getValue(ByteString key) {
+            firstRead.countDown();
+            return Counters.encodeCounter(41);
+        }
+
+        @Override
+        public QueryResult scanRows(Scan scan) {
+            return QueryResult.newBuilder()
+                    .addRows(Mutations.createRow(ByteString.copyFromUtf8("a"), ByteString.EMPTY))
+                    .build();
+        }
+    });
+
+    @BeforeAll
+    static void loadProcedure(@TempDir Path directory) throws IOException {
+        List<Path> jars = List.of(MisbehavingProcedure.writeJar(directory));
+        procedure = (ControlledProcedure)
+                Procedures.loadSupervisedProcedures(jars, Duration.ofMillis(500), REGISTRY, LIMITS)
+                        .get(MisbehavingProcedure.NAME);
+    }
+
+    @Test
+    void runsOnlySuspectedCallsAndLargeArgumentsInAChildProcess() {
+        assertThat(executeCall("", false)).isEqualTo(OWN_PID);
+        assertThat(executeCall("scan", true)).isNotEqualTo(OWN_PID);
+        assertThat(executeCall("x".repeat((int) LIMITS.getMaxArgumentBytes() + 1), false))
+                .isNotEqualTo(OWN_PID);
+
+        assertThat(transaction.getLong(COUNT_KEY)).isEqualTo(44);
+        assertThat(transaction.getLong(Key.fromText("rows"))).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exit", "halt"})
+    void turnsAnExitIntoAnException(String action) {
+        assertThatThrownBy(() -> executeCall(action, false)).hasMessageContaining("must not exit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"allocate-array", "allocate-repeatedly", "allocate-garbage"})
+    void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {
+        assertThatThrownBy(() -> executeCall(action, false)).isInstanceOf(IsolationRequiredException.class);
+        assertThat(LIMITS.addAllocatedBytes(0)).isTrue();
+    }
+
+    @Test
+    void limitsLiveMemoryButNotGarbageInAChildProcess() {
+        assertThat(executeCall("allocate-garbage", true)).isNotEqualTo(OWN_PID);
+        assertThatThrownBy(() -> executeCall("allocate-repeatedly", true))
+                .isInstanceOf(KopraException.class)
+                .hasMessage("LIMIT_EXCEEDED: The call's heap is above the limit of 32 MiB");
+    }
+
+    @Test
+    void doesNotBlameACallForTheExitOfAnother() throws InterruptedException {
+        CompletableFuture<?> otherCall = startCall("sleep", new CallControl(true));
+
+        assertThatThrownBy(() -> executeCall("halt-by-reflection", true)).hasMessageContaining("status=9");
+        assertThat(otherCall)
+                .failsWithin(TIMEOUT)
+                .withThrowableThat()
+                .withCauseInstanceOf(ProcedureAbortedException.class)
+                .withMessageContaining("ran for over 1000 ms in a child process");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sleep", "spin", "read-repeatedly"})
+    void endsACancelledCall(String action) throws InterruptedException {
+        CallControl control = new CallControl(false);
+        CompletableFuture<?> call = startCall(action, control);
+
+        control.cancelCall();
+
+        assertThat(call).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(ProcedureAbortedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void distinguishesARefusalFromABug(boolean isSuspected) {
+        double refusedCount = countCalls("refused");
+        double failedCount = countCalls("failed");
+
+        assertThatThrownBy(() -> executeCall("refuse", isSuspected))
+                .isInstanceOfSatisfying(
+                        ProcedureRefusedException.class,
+                        refusal ->
+                                assertThat(refusal.getError().getRefusalCode()).isEqualTo("LOW_BALANCE"));
+        assertThatThrownBy(() -> executeCall("throw", isSuspected))
+                .hasToString("java.lang.IllegalStateException: a bug")
+                .hasStackTraceContaining("runAction");
+
+        assertThat(countCalls("refused")).isEqualTo(refusedCount + 1);
+        assertThat(countCalls("failed")).isEqualTo(failedCount + 1);
+    }
+
+    private static double countCalls(String outcome) {
+        return REGISTRY.counter("kopra.procedure.calls", "procedure", MisbehavingProcedure.NAME, "outcome", outcome)
+                .count();
+    }
+
+    /** Returns the id of the process that ran the call. */
+    private long executeCall(String action, boolean isSuspected) {
+        return Counters.decodeCounter(
+                procedure.executeCall(transaction, ByteString.copyFromUtf8(action), new CallControl(isSuspected)));
+    }
+
+    private CompletableFuture<?> startCall(String action, CallControl control) throws InterruptedException {
+        CompletableFuture<?> call = CompletableFuture.runAsync(
+                () -> procedure.executeCall(transaction, ByteString.copyFromUtf8(action), control),
+                Thread.ofPlatform().daemon()::start);
+        firstRead.await();
+        return call;
+    }
+}

@@ -57,14 +57,14 @@ class DataFixtureTest {
 
     @Test
     void crashedLeaderRecoversItsWalAndItsTail() throws Exception {
-        cluster.startNodes("a", "b");
+        cluster.forceStartNodes("a", "b");
 
         assertCommittedData("a", 2);
     }
 
     @Test
     void laggingReplicaRecoversTheEntriesThatTheWitnessRetained() throws Exception {
-        cluster.startNodes("b", "c");
+        cluster.forceStartNodes("b", "c");
 
         assertCommittedData("b", 1);
     }

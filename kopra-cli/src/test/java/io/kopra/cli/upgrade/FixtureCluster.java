@@ -1,8 +1,10 @@
 package io.kopra.cli.upgrade;
 
 import com.google.common.io.Closer;
+import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.DescribeReplicaRequest;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.ShardMap;
@@ -68,6 +70,17 @@ final class FixtureCluster implements AutoCloseable {
                             defaults.scrubInterval()))
                     .build();
             serversBySite.put(site, NodeServer.start(config));
+        }
+    }
+
+    /** Unpacked data has no disk proof, so its nodes would wait for every other site. */
+    void forceStartNodes(String... sites) throws IOException {
+        startNodes(sites);
+        MembershipChange change =
+                MembershipChange.newBuilder().setForceStart(true).build();
+        for (String site : sites) {
+            admin.callMethod(getAddress(site), AdminGrpc.getChangeMembershipMethod(), change, TIMEOUT)
+                    .join();
         }
     }
 

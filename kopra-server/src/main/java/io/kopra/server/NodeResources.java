@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import com.google.common.io.Closer;
 import io.kopra.api.Procedure;
 import io.kopra.client.config.TlsFiles;
@@ -36,19 +37,18 @@ final class NodeResources implements Closeable {
     NodeResources(NodeConfig config, Supplier<Optional<StorageStatistics>> storageStatistics) throws IOException {
         TlsFiles tlsFiles = config.network().tls();
         tls = tlsFiles == null ? null : new NodeTls(tlsFiles);
-        procedures = Procedures.loadSupervisedProcedures(
-                config.procedureJars(), config.protocol().timing().procedureTimeout(), new CompositeMeterRegistry());
         dataDirectory = closer.register(DataDirectory.open(config.storage().dataDirectory()));
         try {
             String metricsAddress = config.network().metricsAddress();
-            if (metricsAddress == null) {
-                requestMetrics = new RequestMetrics(new CompositeMeterRegistry());
-            } else {
+            MeterRegistry registry = new CompositeMeterRegistry();
+            if (metricsAddress != null) {
                 NodeMetrics metrics = new NodeMetrics(monitor, storageStatistics, tls);
                 closer.register(metrics::close);
                 closer.register(new HttpEndpoint(metricsAddress, monitor, metrics::scrapeMetrics)::close);
-                requestMetrics = metrics.createRequestMetrics();
+                registry = metrics.getRegistry();
             }
+            requestMetrics = new RequestMetrics(registry);
+            procedures = Procedures.loadSupervisedProcedures(config.procedureJars(), config.protocol().timing().procedureTimeout(), registry);
             ioThreads = new IoThreads(config.network().ioThreadCount());
             closer.register(ioThreads::close);
         } catch (IOException | RuntimeException e) {

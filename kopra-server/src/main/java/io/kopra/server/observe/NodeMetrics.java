@@ -1,5 +1,6 @@
 package io.kopra.server.observe;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.server.security.NodeTls;
@@ -67,8 +68,8 @@ public final class NodeMetrics implements AutoCloseable {
         }
     }
 
-    public RequestMetrics createRequestMetrics() {
-        return new RequestMetrics(registry);
+    public MeterRegistry getRegistry() {
+        return registry;
     }
 
     /** Returns all metrics in the Prometheus text format. */

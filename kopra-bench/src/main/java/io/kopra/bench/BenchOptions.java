@@ -1,5 +1,6 @@
 package io.kopra.bench;
 
+import io.kopra.bench.interference.InterferenceKind;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,12 @@ public final class BenchOptions {
             paramLabel = "N",
             description = "fanout: receivers of each invitation, at most --groups. Default: ${DEFAULT-VALUE}.")
     public int receiverCount = 3_000;
+
+    @Option(
+            names = "--interference",
+            paramLabel = "KIND",
+            description = "Heavy requests on other groups, beside the workload: ${COMPLETION-CANDIDATES}.")
+    public @Nullable InterferenceKind interference;
 
     @Option(
             names = "--outage-site",

@@ -2,6 +2,7 @@ package io.kopra.bench;
 
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
+import io.kopra.bench.interference.Interference;
 import io.kopra.bench.measure.ClusterMonitor;
 import io.kopra.bench.measure.Findings;
 import io.kopra.bench.measure.Recorder;
@@ -9,6 +10,7 @@ import io.kopra.bench.measure.RoundTrips;
 import io.kopra.bench.measure.Topology;
 import io.kopra.bench.report.BenchResult;
 import io.kopra.bench.report.BenchResult.RunDescription;
+import io.kopra.bench.report.InterferenceReport;
 import io.kopra.bench.workload.GroupSet;
 import io.kopra.bench.workload.GroupSweeper;
 import io.kopra.bench.workload.RunContext;
@@ -58,14 +60,18 @@ public final class BenchRunner {
                     ? RoundTrips.fromStatuses(siteNames, monitor.getSnapshot().statuses())
                     : RoundTrips.parseList(siteNames, options.roundTrips);
             Recorder recorder = new Recorder(siteNames, options.getTimeout(), options.generatorCount > 1);
+            String groupPrefix = chooseGroupPrefix();
             try (Sites sites = new Sites(config, siteNames, options.getTimeout());
+                    Interference interference = options.interference != null && options.generatorIndex == 0
+                            ? new Interference(options.interference, config, groupPrefix, findings)
+                            : null;
                     OutageDriver outage = kind == WorkloadKind.OUTAGE
                             ? new OutageDriver(options, siteCutter, shardMap, recorder, findings)
                             : null) {
                 RunContext context = new RunContext(
                         options,
                         GroupSet.createShare(
-                                chooseGroupPrefix(),
+                                groupPrefix,
                                 options.getGroupCount(kind),
                                 options.generatorIndex,
                                 options.generatorCount,
@@ -75,7 +81,9 @@ public final class BenchRunner {
                         shardMap,
                         monitor);
                 return runWorkload(
-                        context, new TrafficPhase(context, roundTrips, outage, listener, () -> isStopRequested));
+                        context,
+                        new TrafficPhase(context, roundTrips, outage, listener, () -> isStopRequested),
+                        interference);
             }
         }
     }
@@ -85,10 +93,15 @@ public final class BenchRunner {
         isStopRequested = true;
     }
 
-    private BenchResult runWorkload(RunContext context, TrafficPhase phase) throws IOException, InterruptedException {
+    private BenchResult runWorkload(RunContext context, TrafficPhase phase, @Nullable Interference interference)
+            throws IOException, InterruptedException {
         Workload workload = Workload.createWorkload(kind, context);
         Instant loadStartTime = Instant.now();
         workload.loadGroups();
+        if (interference != null) {
+            interference.loadGroups();
+            interference.startRequests();
+        }
         Instant loadEndTime = Instant.now();
         Instant startTime = options.startTime == null ? loadEndTime : options.startTime;
         if (loadEndTime.isAfter(startTime.plusSeconds(options.warmupSeconds))) {
@@ -101,6 +114,7 @@ public final class BenchRunner {
         try (var _ = new CarrierLimit(ownRatePerSecond)) {
             phase.runTraffic(workload, startTime, options.getThreadCount(kind), ownRatePerSecond);
         }
+        InterferenceReport interferenceReport = interference == null ? null : interference.stopRequests();
         workload.verifyGroups();
 
         RunDescription run = new RunDescription(
@@ -130,6 +144,7 @@ public final class BenchRunner {
                 workload.getDeliveredCount(),
                 workload.getBytesPerWatch(),
                 phase.createOutageReport(),
+                interferenceReport,
                 phase.getTimeline());
     }
 

@@ -1,6 +1,5 @@
 package io.kopra.server;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import com.google.common.io.Closer;
 import io.kopra.api.Procedure;
 import io.kopra.client.config.TlsFiles;
@@ -15,6 +14,7 @@ import io.kopra.server.security.NodeTls;
 import io.kopra.server.transport.IoThreads;
 import io.kopra.storage.DataDirectory;
 import io.kopra.storage.StorageStatistics;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -48,7 +48,8 @@ final class NodeResources implements Closeable {
                 registry = metrics.getRegistry();
             }
             requestMetrics = new RequestMetrics(registry);
-            procedures = Procedures.loadSupervisedProcedures(config.procedureJars(), config.protocol().timing().procedureTimeout(), registry);
+            procedures = Procedures.loadSupervisedProcedures(
+                    config.procedureJars(), config.protocol().timing().procedureTimeout(), registry);
             ioThreads = new IoThreads(config.network().ioThreadCount());
             closer.register(ioThreads::close);
         } catch (IOException | RuntimeException e) {

@@ -45,6 +45,7 @@ public record BenchResult(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long deliveredCount,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long bytesPerWatch,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable OutageReport outage,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InterferenceReport interference,
         List<TimelineSecond> timeline) {
 
     /**

@@ -53,6 +53,7 @@ public final class ResultMerger {
                         .map(BenchResult::outage)
                         .filter(Objects::nonNull)
                         .toList()),
+                first.interference(),
                 IntStream.range(0, first.timeline().size())
                         .mapToObj(index -> mergeSeconds(
                                 mapItems(parts, part -> part.timeline().get(index))))

@@ -112,6 +112,12 @@ public final class ResultText {
         if (result.bytesPerWatch() != null) {
             appendText("Heap per watch: %,d bytes%n", result.bytesPerWatch());
         }
+        InterferenceReport interference = result.interference();
+        if (interference != null) {
+            appendText(
+                    "Interference by %s: %,.1f a second, %,d failed%n",
+                    interference.kind(), interference.completedPerSecond(), interference.failedCount());
+        }
         OutageReport outage = result.outage();
         if (outage != null) {
             appendText(

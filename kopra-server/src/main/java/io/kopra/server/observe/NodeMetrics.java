@@ -1,12 +1,12 @@
 package io.kopra.server.observe;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.StorageStatistics;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;

@@ -10,6 +10,7 @@
   <modules>
     <module>kopra-api</module>
     <module>kopra-client</module>
+    <module>kopra-backup</module>
     <module>kopra-core</module>
     <module>kopra-storage</module>
     <module>kopra-server</module>

@@ -9,5 +9,6 @@
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-storage</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-backup</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -1,6 +1,7 @@
 package io.kopra.api;
 
 import io.kopra.api.proto.ErrorCode;
+import java.time.Duration;
 
 /** The size limits of requests. A request past a limit is refused with {@code LIMIT_EXCEEDED}. */
 public final class Limits {
@@ -50,6 +51,9 @@ public final class Limits {
 
     /** The row limit of a scan that names none. */
     public static final int DEFAULT_PAGE_ROWS = 1_000;
+
+    /** A backup's cut ends if its command has not renewed it for this long. */
+    public static final Duration BACKUP_CUT_TIMEOUT = Duration.ofMinutes(30);
 
     private Limits() {}
 

@@ -8,6 +8,7 @@ import io.kopra.api.proto.Condition;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ProcedureCall;
@@ -15,6 +16,7 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Step;
 import io.kopra.api.proto.TemplatePart;
@@ -101,7 +103,7 @@ public final class RequestValidator {
                 case SCAN -> validateRange(query.getScan().getRange());
                 case SCAN_DEAD_LETTERS ->
                     validateRange(query.getScanDeadLetters().getRange());
-                case SCAN_STORED_ROWS, GET_STORED_STATE -> {} // A stored key is longer than its user key.
+                case EXPORT_GROUP -> checkLimit("Query count of an export", read.getQueriesCount(), 1);
                 case KIND_NOT_SET -> throw createInvalidException("Query has no kind");
             }
         }
@@ -124,16 +126,24 @@ public final class RequestValidator {
             case CONDITIONAL_WRITE -> validateConditionalWrite(commit.getConditionalWrite(), 0);
             case RESOLVE_DEAD_LETTER ->
                 validateKey(commit.getResolveDeadLetter().getDeadLetterId());
-            case RESTORE_CHUNK -> {
-                validateRows(commit.getRestoreChunk().getRowsList());
-                checkLimit(
-                        "Transaction row count",
-                        commit.getRestoreChunk().getTransactionRowsCount(),
-                        Limits.MAX_MUTATIONS);
-            }
+            case RESTORE_CHUNK -> validateRestoreChunk(commit.getRestoreChunk());
             case ACTION_NOT_SET -> throw createInvalidException("Commit has no action");
             default -> {} // The remaining actions are checked against the group's state.
         }
+    }
+
+    /** An exported chunk ends with the message that reaches the limit of one transaction, so it may have nearly twice that. */
+    public static void validateRestoreChunk(RestoreChunk chunk) {
+        validateRows(chunk.getRowsList());
+        checkLimit("Transaction row count", chunk.getTransactionRowsCount(), Limits.MAX_MUTATIONS);
+        long receiverCount = 0;
+        for (ExportedMessage exported : chunk.getMessagesList()) {
+            QueueMessage message =
+                    exported.hasDeadLetter() ? exported.getDeadLetter().getMessage() : exported.getUndelivered();
+            validateMessage(message);
+            receiverCount += message.getReceiverGroupIdsCount();
+        }
+        checkLimit("Restored message count", receiverCount, 2L * Limits.MAX_MESSAGES);
     }
 
     private static void validateWrites(Writes writes) {

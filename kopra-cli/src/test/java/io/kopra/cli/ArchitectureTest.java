@@ -41,7 +41,8 @@ class ArchitectureTest {
     @Test
     void modulesDependInOneDirection() {
         var architecture = Architectures.layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module : List.of("api", "client", "mail", "core", "storage", "server", "bench", "verify", "cli")) {
+        for (String module :
+                List.of("api", "client", "backup", "mail", "core", "storage", "server", "bench", "verify", "cli")) {
             architecture = architecture.layer(module).definedBy("io.kopra." + module + "..");
         }
         architecture
@@ -49,6 +50,8 @@ class ArchitectureTest {
                 .mayNotAccessAnyLayer()
                 .whereLayer("client")
                 .mayOnlyAccessLayers("api")
+                .whereLayer("backup")
+                .mayOnlyAccessLayers("api", "client")
                 .whereLayer("mail")
                 .mayOnlyAccessLayers("api", "client")
                 .whereLayer("core")
@@ -56,7 +59,7 @@ class ArchitectureTest {
                 .whereLayer("storage")
                 .mayOnlyAccessLayers("api", "core")
                 .whereLayer("server")
-                .mayOnlyAccessLayers("api", "client", "core", "storage")
+                .mayOnlyAccessLayers("api", "client", "backup", "core", "storage")
                 .whereLayer("bench")
                 .mayOnlyAccessLayers("api", "client", "mail", "core")
                 .whereLayer("cli")

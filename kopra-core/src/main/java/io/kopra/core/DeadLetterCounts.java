@@ -82,14 +82,16 @@ final class DeadLetterCounts {
     private void readPage(ByteString pageToken) {
         ListGroupsRequest request = ListGroupsRequest.newBuilder()
                 .setPageToken(pageToken)
+                .setLimit(HEADERS_PER_TICK)
                 .setRequiresDeadLetters(true)
                 .build();
         isReading = true;
-        context.runtime().queryStore(snapshot -> Inspector.readGroupPage(snapshot, request, HEADERS_PER_TICK), page -> {
+        context.runtime().queryStore(snapshot -> GroupListing.readPage(snapshot, request), page -> {
             isReading = false;
             nextPageToken = page.getNextPageToken().isEmpty() ? null : page.getNextPageToken();
             // A stored header may be older than its replica.
-            page.getGroupIdsList().forEach(groupId -> context.replicas().withReplica(groupId, this::updateCount));
+            page.getGroupsList()
+                    .forEach(group -> context.replicas().withReplica(group.getGroupId(), this::updateCount));
         });
     }
 

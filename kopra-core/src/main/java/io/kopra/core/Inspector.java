@@ -3,35 +3,25 @@ package io.kopra.core;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.DescribeReplicaRequest;
 import io.kopra.api.proto.GroupSize;
-import io.kopra.api.proto.ListGroupsRequest;
-import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.environment.Table;
-import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
-import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.ClientPositions;
 import io.kopra.core.transaction.RowSpace;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
 /** Describes a running node and its replicas to an operator. */
 final class Inspector {
-    private static final int MAX_LISTED_GROUPS = 10_000;
-
     /** Against the limit of a measurement, a smaller row counts as this size. */
     private static final int MIN_ROW_COST_BYTES = 256;
 
@@ -191,46 +181,5 @@ final class Inspector {
             problems.add("This node's disk is not keeping up");
         }
         return problems;
-    }
-
-    /** Lists the groups that have an entry and are in a shard of this node. */
-    void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
-        int limit = request.getLimit() <= 0 ? MAX_LISTED_GROUPS : Math.min(request.getLimit(), MAX_LISTED_GROUPS);
-        Runnable readPage =
-                () -> context.runtime().queryStore(snapshot -> readGroupPage(snapshot, request, limit), page -> {
-                    List<String> groupIds = page.getGroupIdsList().stream()
-                            .filter(groupId -> topology.findVoters(topology.computeShard(groupId)) != null)
-                            .toList();
-                    onPage.accept(page.toBuilder()
-                            .clearGroupIds()
-                            .addAllGroupIds(groupIds)
-                            .build());
-                });
-        if (request.getPageToken().isEmpty()) {
-            context.replicas().storeAllReplicas(readPage);
-        } else {
-            readPage.run();
-        }
-    }
-
-    /** Examines up to {@code limit} stored headers. Blocks. */
-    static ListGroupsResponse readGroupPage(StoreSnapshot snapshot, ListGroupsRequest request, int limit) {
-        ListGroupsResponse.Builder page = ListGroupsResponse.newBuilder();
-        AtomicInteger headerCount = new AtomicInteger();
-        snapshot.scanRange(Table.HEADERS, request.getPageToken(), StoreKeys.GROUP_END, false, (key, value) -> {
-            if (headerCount.getAndIncrement() == limit) {
-                page.setNextPageToken(key);
-                return false;
-            }
-            GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
-            boolean isSelected = request.getRequiresDeadLetters()
-                    ? header.getState().getDeadLetterCount() > 0
-                    : request.getIncludesDeleted() || !header.getState().getIsDeleted();
-            if (header.getLastPosition() > 0 && isSelected) {
-                page.addGroupIds(StoreKeys.parseGroupId(key));
-            }
-            return true;
-        });
-        return page.build();
     }
 }

@@ -252,7 +252,7 @@ public final class Node {
 
     /** Lists one page of the local groups. Throws {@link KopraException} if the node is not running. */
     public void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
-        new Inspector(getRunningNode().getRoles()).listGroups(request, onPage);
+        new GroupListing(getRunningNode().getRoles().context).listGroups(request, onPage);
     }
 
     /**

@@ -16,6 +16,7 @@ import io.kopra.server.loop.SystemClock;
 import io.kopra.server.observe.NodeMonitor;
 import io.kopra.server.security.NodeTls;
 import io.kopra.server.service.AdminService;
+import io.kopra.server.service.BackupTasks;
 import io.kopra.server.service.ConnectionLimits;
 import io.kopra.server.service.KopraService;
 import io.kopra.server.service.RequestQueue;
@@ -176,7 +177,8 @@ final class NodeInstance {
                         loop,
                         node,
                         this::readStatusWithUsage,
-                        new StatusCollector(config.network(), monitor::getShardMap)),
+                        new StatusCollector(config.network(), monitor::getShardMap),
+                        new BackupTasks(config.network(), monitor::getShardMap)),
                 new PeerService(receiver, network));
     }
 

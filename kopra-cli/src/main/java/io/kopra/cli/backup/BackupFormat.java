@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * A backup file is {@link #MAGIC}, a 4-byte format version, and records. A record is its 4-byte length, a 4-byte
+ * A file of format 1 is {@link #MAGIC}, a 4-byte format version, and records. A record is its 4-byte length, a 4-byte
  * checksum and an encoded {@code BackupRecord}. Each checksum covers the previous one, so a missing, repeated or foreign
  * record is detected. Integers are big-endian.
  */

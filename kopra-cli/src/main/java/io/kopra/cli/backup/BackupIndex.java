@@ -10,6 +10,7 @@ import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.BackupChunk;
 import io.kopra.core.proto.BackupHeader;
 import io.kopra.core.proto.OutboxMessage;
+import io.kopra.core.proto.StoredDeadLetter;
 import io.kopra.core.transaction.Authorities;
 import io.kopra.core.transaction.OutboxKeys;
 import io.kopra.core.transaction.RowSpace;
@@ -95,6 +96,10 @@ record BackupIndex(BackupHeader header, long groupCount, long rowCount, Map<Stri
                 requireShape(key.size() == 1 + OutboxKeys.SEQUENCE_BYTES);
                 RequestValidator.validateMessage(
                         OutboxMessage.parseFrom(row.getValue()).getMessage());
+            } else if (RowSpace.DEAD_LETTERS.containsKey(key)) {
+                RequestValidator.validateMessage(StoredDeadLetter.parseFrom(row.getValue())
+                        .getDeadLetter()
+                        .getMessage());
             } else if (RowSpace.OUTBOX_DELIVERIES.containsKey(key)) {
                 requireShape(key.size() > 1 + Short.BYTES + OutboxKeys.SEQUENCE_BYTES);
             } else if (RowSpace.HIGH_WATER_MARKS.containsKey(key)) {

@@ -1,2 +1,2 @@
-/** Online backup and restore, as a client of the cluster (docs/backup.md, journal/backup.md). */
+/** Opens backup files, and reads those of format 1, whose records are stored rows. */
 package io.kopra.cli.backup;

@@ -2,165 +2,211 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.kopra.api.KopraException;
-import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.ShardMap;
-import io.kopra.cli.admin.MembershipAdmin;
-import io.kopra.cli.admin.ShardMapReader;
-import io.kopra.cli.backup.BackupCreator;
-import io.kopra.cli.backup.BackupFile;
-import io.kopra.cli.backup.BackupRestorer;
-import io.kopra.cli.framework.CommandError;
+import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.BackupState;
+import io.kopra.backup.BackupCreator;
+import io.kopra.backup.BackupVerifier;
+import io.kopra.backup.ClusterControl;
+import io.kopra.backup.TaskRunner;
+import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.Repository;
+import io.kopra.backup.storage.ZipStore;
 import io.kopra.cli.framework.CommandResult;
-import io.kopra.cli.framework.ExitStatus;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.HexFormat;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
         name = "backup",
         description = "Back up and restore groups while the cluster runs.",
-        subcommands = {BackupCommand.Create.class, BackupCommand.Verify.class, BackupCommand.Restore.class})
+        subcommands = {
+            BackupCommand.Create.class,
+            BackupCommand.Verify.class,
+            BackupRestoreCommand.class,
+            BackupCommand.ListBackups.class,
+            BackupCommand.Delete.class,
+            BackupCommand.Cancel.class
+        })
 public final class BackupCommand {
     private BackupCommand() {}
 
-    private static CommandResult verifyFile(Path file, Terminal terminal) throws IOException {
-        BackupFile.Summary summary = new BackupFile(file, terminal::printProgress).getSummary();
-        return CommandResult.createSuccess(
-                summary,
-                Text.escapeText("%s is intact: %,d groups and %,d rows of cluster %s, from %s"
-                        .formatted(
-                                file,
-                                summary.groupCount(),
-                                summary.rowCount(),
-                                summary.clusterId(),
-                                summary.createdAt())));
+    /** {@code sizeBytes} counts the compressed chunks, and {@code writtenBytes} those that no earlier backup has. */
+    private record Summary(
+            String backupId,
+            String clusterId,
+            String createdAt,
+            boolean isFinished,
+            boolean isConsistentCut,
+            long groupCount,
+            long rowCount,
+            long uncompressedBytes,
+            long sizeBytes,
+            long writtenBytes) {
+        Summary(BackupManifest manifest, boolean isFinished) {
+            this(
+                    manifest.getBackupId(),
+                    manifest.getClusterId(),
+                    Instant.ofEpochMilli(manifest.getCreatedMillis()).toString(),
+                    isFinished,
+                    manifest.getCutEpoch() != 0,
+                    manifest.getGroupCount(),
+                    manifest.getRowCount(),
+                    manifest.getUncompressedBytes(),
+                    manifest.getTotalBytes(),
+                    manifest.getWrittenBytes());
+        }
+
+        String formatText() {
+            String contents = "%,d groups and %,d rows in %,d bytes, %,d of them new"
+                    .formatted(groupCount, rowCount, sizeBytes, writtenBytes);
+            return Text.escapeText("Backup %s of cluster %s, from %s: %s"
+                    .formatted(backupId, clusterId, createdAt, isFinished ? contents : "unfinished"));
+        }
     }
 
-    @Command(name = "create", description = "Copy every group, or one, to a new file. Each is copied at one position.")
+    private static CommandResult verifyBackup(Backup backup, BackupOptions options, Terminal terminal) {
+        TaskRunner runner = options.createLocalRunner(backup.getRepository(), () -> {
+            throw new IllegalStateException("Verification needs no cluster");
+        });
+        BackupVerifier.verifyBackup(backup, runner, terminal::printProgress);
+        Summary summary = new Summary(backup.getManifest(), true);
+        return CommandResult.createSuccess(summary, summary.formatText() + ". It is intact");
+    }
+
+    @Command(
+            name = "create",
+            description =
+                    "Copy a consistent cut of the cluster, or one group. A repository gets only the changed groups,"
+                            + " and resumes its unfinished backup.")
     static final class Create implements KopraCommand {
         @Mixin
-        ConnectionOptions connection = new ConnectionOptions();
+        BackupOptions options = new BackupOptions();
 
-        @Parameters(index = "0", paramLabel = "FILE")
-        Path file = Path.of("");
-
-        @Option(names = "--group", paramLabel = "GROUP", description = "Copy only this group.")
+        @Option(names = "--group", paramLabel = "GROUP", description = "With FILE: copy only this group.")
         @Nullable
         String groupId;
 
+        @Option(names = "--full", description = "With --repository: copy unchanged groups too.")
+        boolean isFull;
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
-            try (KopraClient client = new KopraClient(connection.loadConfig());
-                    AdminClient admin = connection.openAdminClient()) {
-                BackupCreator creator =
-                        new BackupCreator(client, admin, connection.getTimeout(), terminal::printProgress);
-                if (groupId == null) {
-                    creator.copyCluster(file);
-                } else {
-                    creator.copyGroup(file, groupId);
+            options.checkOptions();
+            checkArgument(
+                    groupId == null || options.file != null, "--group needs FILE; a repository holds whole clusters");
+            try (KopraClient client = new KopraClient(options.connection.loadConfig());
+                    AdminClient admin = options.connection.openAdminClient();
+                    Repository repository = options.file == null
+                            ? options.repository.openRepository()
+                            : new Repository(ZipStore.createFile(options.file))) {
+                ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
+                TaskRunner runner = options.createClusterRunner(repository, client, control, terminal);
+                BackupCreator creator = new BackupCreator(control, repository, runner, terminal::printProgress);
+                BackupManifest manifest = groupId == null
+                        ? creator.copyCluster(isFull, /* isResumable= */ options.file == null)
+                        : creator.copyGroup(groupId);
+                if (repository.store() instanceof ZipStore file) {
+                    file.finishFile();
+                    return verifyBackup(repository.openBackup(null), options, terminal);
                 }
+                Summary summary = new Summary(manifest, true);
+                return CommandResult.createSuccess(summary, summary.formatText());
             }
-            return verifyFile(file, terminal);
         }
     }
 
     @Command(name = "verify", description = "Check every checksum and record of a backup, without a cluster.")
     static final class Verify implements KopraCommand {
-        @Parameters(index = "0", paramLabel = "FILE")
-        Path file = Path.of("");
+        @Mixin
+        BackupOptions options = new BackupOptions();
+
+        @Option(names = "--backup", paramLabel = "ID", description = "Default: the latest finished backup.")
+        @Nullable
+        String backupId;
 
         @Override
         public CommandResult runCommand(Terminal terminal) throws IOException {
-            return verifyFile(file, terminal);
+            try (Repository repository = options.openRepository(_ -> false, terminal)) {
+                return verifyBackup(repository.openBackup(backupId), options, terminal);
+            }
         }
     }
 
-    @Command(name = "restore", description = "Verify a backup, then replace the rows of one or all of its groups.")
-    static final class Restore implements KopraCommand {
+    @Command(name = "list", description = "List the backups of a repository, oldest first.")
+    static final class ListBackups implements KopraCommand {
+        @Mixin
+        RepositoryOptions options = new RepositoryOptions();
+
+        @Override
+        public CommandResult runCommand(Terminal terminal) {
+            try (Repository repository = options.openRepository()) {
+                List<String> finishedIds = repository.listFinishedIds();
+                List<Summary> summaries = repository.listStartedIds().stream()
+                        .map(id -> finishedIds.contains(id)
+                                ? new Summary(repository.openBackup(id).getManifest(), true)
+                                : new Summary(repository.readStartedManifest(id), false))
+                        .toList();
+                return CommandResult.createSuccess(
+                        Map.of("backups", summaries),
+                        summaries.isEmpty()
+                                ? Text.escapeText(repository.store() + " has no backup")
+                                : summaries.stream().map(Summary::formatText).collect(Collectors.joining("\n")));
+            }
+        }
+    }
+
+    @Command(
+            name = "delete",
+            description = "Delete a backup from a repository, and the data that no other backup uses.")
+    static final class Delete implements KopraCommand {
+        @Mixin
+        RepositoryOptions options = new RepositoryOptions();
+
+        @Option(names = "--backup", paramLabel = "ID", required = true)
+        String backupId = "";
+
+        @Override
+        public CommandResult runCommand(Terminal terminal) {
+            try (Repository repository = options.openRepository()) {
+                int packCount = repository.deleteBackup(backupId);
+                return CommandResult.createSuccess(
+                        Map.of("backup_id", backupId, "deleted_pack_count", packCount),
+                        "Deleted backup %s and %,d packs".formatted(backupId, packCount));
+            }
+        }
+    }
+
+    @Command(
+            name = "cancel",
+            description =
+                    "End the cluster's unfinished backup or restore. Groups that are already restored stay restored.")
+    static final class Cancel implements KopraCommand {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
 
-        @Parameters(index = "0", paramLabel = "FILE")
-        Path file = Path.of("");
-
-        @Option(names = "--group", paramLabel = "GROUP", description = "Restore this group.")
-        @Nullable
-        String groupId;
-
-        @Option(
-                names = "--target-group",
-                paramLabel = "GROUP",
-                description = "With --group: restore into this group instead.")
-        @Nullable
-        String targetGroupId;
-
-        @Option(names = "--all", description = "Restore every group of the backup.")
-        boolean restoresAll;
-
-        @Option(names = "--resume", paramLabel = "RUN", description = "Continue the run that printed this id.")
-        @Nullable
-        String resumedRunId;
-
         @Override
-        public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
-            checkArgument(restoresAll == (groupId == null), "Pass either --group GROUP or --all");
-            checkArgument(targetGroupId == null || groupId != null, "--target-group needs --group");
-            checkArgument(
-                    resumedRunId == null || resumedRunId.matches("[0-9a-fA-F]{16}"),
-                    "--resume must be 16 hexadecimal digits, but is '%s'",
-                    resumedRunId);
-            long runId = resumedRunId == null
-                    ? UUID.randomUUID().getLeastSignificantBits()
-                    : HexFormat.fromHexDigitsToLong(resumedRunId);
+        public CommandResult runCommand(Terminal terminal) throws InterruptedException {
             try (KopraClient client = new KopraClient(connection.loadConfig());
                     AdminClient admin = connection.openAdminClient()) {
-                BackupFile backup = new BackupFile(file, terminal::printProgress);
-                BackupRestorer restorer = new BackupRestorer(backup, client, connection.getTimeout(), runId);
-                terminal.printProgress("If this run stops, continue it with --resume %016x".formatted(runId));
-                ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
-                return groupId == null
-                        ? restoreCluster(restorer, shardMap, admin)
-                        : restoreGroup(restorer, shardMap, groupId);
-            } catch (KopraException exception) {
-                if (exception.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
-                    throw exception;
-                }
-                return CommandResult.createFailure(
-                        ExitStatus.OUTCOME_UNKNOWN, CommandError.fromRequestError(exception.getError()));
+                ClusterControl control = BackupOptions.createControl(admin, connection.getTimeout());
+                BackupState cancelled = BackupCreator.cancelRuns(control, client, terminal::printProgress);
+                boolean hadBackup = cancelled.getCutEpoch() != 0;
+                String text = hadBackup ? "Cancelled the backup" : "No backup or restore was running";
+                return CommandResult.createSuccess(
+                        Map.of("cancelled_backup", hadBackup, "cancelled_restore", cancelled.getIsRestoring()),
+                        cancelled.getIsRestoring() ? "Cancelled the restore. Only some groups may be restored" : text);
             }
-        }
-
-        private CommandResult restoreGroup(BackupRestorer restorer, ShardMap shardMap, String sourceGroupId)
-                throws IOException {
-            String target = Objects.requireNonNullElse(targetGroupId, sourceGroupId);
-            long position = restorer.restoreGroup(sourceGroupId, target, shardMap);
-            return CommandResult.createSuccess(
-                    Map.of("group_id", target, "position", position),
-                    "Restored %s at position %d".formatted(Text.escapeText(target), position));
-        }
-
-        private CommandResult restoreCluster(BackupRestorer restorer, ShardMap shardMap, AdminClient admin)
-                throws IOException, InterruptedException {
-            BackupRestorer.ClusterResult result =
-                    restorer.restoreCluster(shardMap, new MembershipAdmin(admin, connection.getTimeout()));
-            return CommandResult.createSuccess(
-                    result,
-                    "Restored %,d groups, and queued %,d undelivered messages again"
-                            .formatted(result.groupCount(), result.resentMessageCount()));
         }
     }
 }

@@ -2,6 +2,7 @@ package io.kopra.cli.framework;
 
 import io.grpc.StatusRuntimeException;
 import io.kopra.api.KopraException;
+import io.kopra.backup.storage.BackupException;
 import io.kopra.client.config.ConfigException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -108,6 +109,7 @@ public final class CommandRunner {
             case ConfigException _ -> new CommandError("INVALID_CONFIG", message);
             case IllegalArgumentException _ -> new CommandError("USAGE", message);
             case CommandException exception -> exception.getError();
+            case BackupException exception -> new CommandError(exception.getCode(), message);
             case KopraException exception -> CommandError.fromRequestError(exception.getError());
             case StatusRuntimeException exception ->
                 new CommandError(exception.getStatus().getCode().name(), message);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.kopra.api.Mutations;
+import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.Repository;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.core.proto.BackupChunk;
 import io.kopra.core.proto.BackupFooter;
@@ -22,7 +24,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,13 +49,15 @@ class BackupFormatTest {
                 createChunk("b", 1, 0, true),
                 createChunk("a", 9, 0, false),
                 createChunk("a", 9, 1, true));
-        BackupFile backup = new BackupFile(writeFile(chunks), _ -> {});
-        List<BackupChunk> visitedChunks = new ArrayList<>();
-        backup.visitChunks("", visitedChunks::add);
+        try (Repository repository = BackupFiles.openFile(writeFile(chunks), _ -> true, _ -> {})) {
+            Backup backup = repository.openBackup(null);
 
-        assertThat(visitedChunks).isEqualTo(chunks.subList(1, 4));
-        assertThat(backup.getSummary().groupCount()).isEqualTo(2);
-        assertThat(backup.getSummary().rowCount()).isEqualTo(3);
+            assertThat(backup.findGroup("a").getChunksCount()).isEqualTo(2);
+            assertThat(backup.findGroup("a").getClientPosition()).isEqualTo(9);
+            assertThat(backup.findGroup("b").getChunksCount()).isEqualTo(1);
+            assertThat(backup.getManifest().getGroupCount()).isEqualTo(2);
+            assertThat(backup.getManifest().getRowCount()).isEqualTo(3);
+        }
     }
 
     @Test
@@ -100,19 +103,12 @@ class BackupFormatTest {
             for (int count = 1 + random.nextInt(3); count > 0; count--) {
                 record[random.nextInt(record.length)] = (byte) random.nextInt(random.nextBoolean() ? 16 : 256);
             }
-            byte[] file = encodeFile(record);
+            byte[] file = encodeFile(List.of(record));
             long startBytes = threads.getCurrentThreadAllocatedBytes();
             try {
                 BackupIndex index = BackupIndex.verifyBackup(openReader(file), _ -> {});
-                PendingMessages messages = new PendingMessages();
                 index.visitChunks(
-                        openReader(file),
-                        chunk -> {
-                            messages.collectDeliveries(chunk);
-                            messages.collectMarks(chunk);
-                            messages.createImports(chunk);
-                        },
-                        _ -> {});
+                        openReader(file), chunk -> BackupFiles.convertChunk(chunk, new ArrayList<>()), _ -> {});
                 acceptedCount++;
             } catch (CommandException exception) {
                 assertThat(exception.getError().code()).isEqualTo("INVALID_BACKUP");
@@ -120,18 +116,6 @@ class BackupFormatTest {
             assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16 << 20);
         }
         assertThat(acceptedCount).isBetween(iterationCount / 100, iterationCount / 2);
-    }
-
-    @Test
-    void leavesNoFileUnlessFinishedAndNeverReplacesOne() throws IOException {
-        try (BackupWriter writer = new BackupWriter(directory.resolve("unfinished"), HEADER)) {
-            writer.writeChunk(createChunk("a", 1, 0, true));
-        }
-        assertThat(directory).isEmptyDirectory();
-        Path file = writeFile(List.of());
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-                .isEqualTo("rw-------");
-        assertThatThrownBy(() -> new BackupWriter(file, HEADER)).hasMessageContaining("already exists");
     }
 
     private static BackupChunk createChunk(String groupId, long position, long chunkIndex, boolean isLast) {
@@ -160,27 +144,22 @@ class BackupFormatTest {
     }
 
     private Path writeFile(List<BackupChunk> chunks) throws IOException {
-        Path file = directory.resolve("backup");
-        Files.deleteIfExists(file);
-        try (BackupWriter writer = new BackupWriter(file, HEADER)) {
-            chunks.forEach(writer::writeChunk);
-            writer.finishFile();
-        }
-        return file;
+        List<byte[]> records = chunks.stream()
+                .map(chunk -> BackupRecord.newBuilder().setChunk(chunk).build().toByteArray())
+                .toList();
+        return Files.write(directory.resolve("backup"), encodeFile(records));
     }
 
-    private static byte[] encodeFile(byte[] chunkRecord) {
-        ByteBuffer file = ByteBuffer.allocate(chunkRecord.length + 100)
-                .putLong(BackupFormat.MAGIC)
-                .putInt(BackupFormat.VERSION);
+    private static byte[] encodeFile(List<byte[]> chunkRecords) {
+        List<byte[]> records = new ArrayList<>(chunkRecords);
+        records.addFirst(BackupRecord.newBuilder().setHeader(HEADER).build().toByteArray());
+        records.add(BackupRecord.newBuilder()
+                .setFooter(BackupFooter.getDefaultInstance())
+                .build()
+                .toByteArray());
+        ByteBuffer file = ByteBuffer.allocate(1_000).putLong(BackupFormat.MAGIC).putInt(BackupFormat.VERSION);
         int checksum = 0;
-        for (byte[] record : List.of(
-                BackupRecord.newBuilder().setHeader(HEADER).build().toByteArray(),
-                chunkRecord,
-                BackupRecord.newBuilder()
-                        .setFooter(BackupFooter.getDefaultInstance())
-                        .build()
-                        .toByteArray())) {
+        for (byte[] record : records) {
             checksum = BackupFormat.computeChecksum(checksum, record);
             file.putInt(record.length).putInt(checksum).put(record);
         }

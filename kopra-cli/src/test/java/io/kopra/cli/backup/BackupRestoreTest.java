@@ -13,6 +13,8 @@ import io.kopra.api.Mutations;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ExportGroup;
+import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
@@ -23,7 +25,6 @@ import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
-import io.kopra.core.proto.GroupState;
 import io.kopra.core.transaction.StoredMessages;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -167,7 +168,7 @@ class BackupRestoreTest {
     }
 
     @Test
-    void sameClusterAppliesNoMessageAgain() throws InterruptedException {
+    void sameClusterAppliesMessagesInFlightOnce() throws InterruptedException {
         createBackupWithMessageInFlight();
         GatedIncrement.gate.complete(null);
         waitUntil(() -> readCount(client, "slow") == 1);
@@ -175,11 +176,75 @@ class BackupRestoreTest {
         JsonObject result = cluster.runBackupCommand(0, "restore", file, "--all");
         sendIncrement(client, "sender", "fast", "slow");
 
-        // The restore has undone the first message at "slow". Delivery is in order, so a repeat would show here.
-        assertThat(result.get("resent_message_count").getAsLong()).isZero();
+        // The restore has undone the first message at "slow", and not at "fast".
+        assertThat(result.get("resent_message_count").getAsLong()).isEqualTo(1);
         waitUntil(() -> isOutboxEmpty(client, "sender"));
         assertThat(readCount(client, "fast")).isEqualTo(2);
-        assertThat(readCount(client, "slow")).isEqualTo(1);
+        assertThat(readCount(client, "slow")).isEqualTo(2);
+    }
+
+    @Test
+    void attemptWithAClientCertificateDoesNotBlockTheRestore() throws Exception {
+        client.deleteGroup("deleted", TIMEOUT).requireCommitted();
+        sendIncrement(client, "sender", "deleted");
+        waitUntil(() -> isOutboxEmpty(client, "sender"));
+        cluster.runBackupCommand(0, "create", file);
+
+        try (TestCluster newCluster = new TestCluster(directory, "new")) {
+            assertThat(newCluster
+                            .runWithClientCertificate(1, "restore", file, "--all")
+                            .toString())
+                    .contains("PERMISSION_DENIED");
+            newCluster.runBackupCommand(0, "restore", file, "--all");
+            newCluster.runWithClientCertificate(0, "restore", file, "--group", "sender");
+
+            assertThat(countDeadLetters(newCluster.getClient(), "deleted")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void laterGroupsThatExchangedMessagesNeedAChoice() throws InterruptedException {
+        commitTransaction("old", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "create", file);
+        commitTransaction("unrelated", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "restore", file, "--all");
+        assertThat(readRows("unrelated")).hasSize(1);
+        sendIncrement(client, "old", "later");
+        waitUntil(() -> readCount(client, "later") == 1);
+
+        assertThat(cluster.runBackupCommand(1, "restore", file, "--all").toString())
+                .contains("OTHER_GROUPS", "later");
+        cluster.runBackupCommand(0, "restore", file, "--all", "--other-groups", "keep");
+        assertThat(readCount(client, "later")).isEqualTo(1);
+        cluster.runBackupCommand(0, "restore", file, "--all", "--other-groups", "delete");
+        assertThat(readRows("later")).isEmpty();
+        assertThat(readRows("unrelated")).isEmpty();
+    }
+
+    /** The first release wrote the file: "mailbox" has one row, "deleted" a dead letter, and "sender" sent it. */
+    @Test
+    void restoresAFileOfFormat1() throws Exception {
+        String oldFile =
+                Path.of(getClass().getResource("format-1.backup").toURI()).toString();
+
+        assertThat(cluster.runBackupCommand(0, "verify", oldFile)
+                        .get("group_count")
+                        .getAsLong())
+                .isEqualTo(3);
+        cluster.runBackupCommand(0, "restore", oldFile, "--group", "mailbox", "--target-group", "copy");
+        cluster.runBackupCommand(0, "restore", oldFile, "--all");
+        IntStream.range(0, 2).forEach(this::commitNamedIncrement);
+
+        assertThat(readCount(client, "copy")).isEqualTo(100);
+        assertThat(readCount(client, "mailbox"))
+                .as("The file has the first named id")
+                .isEqualTo(101);
+        assertThat(countDeadLetters(client, "deleted")).isEqualTo(1);
+    }
+
+    private static int countDeadLetters(KopraClient client, String groupId) {
+        return executeQuery(client, groupId, Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()))
+                .getRowsCount();
     }
 
     @Test
@@ -261,15 +326,19 @@ class BackupRestoreTest {
                 .requireCommitted();
     }
 
-    private static long readCount(KopraClient client, String groupId) {
+    static long readCount(KopraClient client, String groupId) {
         return Counters.decodeCounter(client.getValue(groupId, GatedIncrement.COUNT_KEY, ReadMode.CURRENT, TIMEOUT)
                 .value());
     }
 
-    private static boolean isOutboxEmpty(KopraClient client, String groupId) {
-        ByteString state = executeQuery(client, groupId, Query.newBuilder().setGetStoredState(true))
+    static boolean isOutboxEmpty(KopraClient client, String groupId) {
+        ByteString chunk = executeQuery(
+                        client,
+                        groupId,
+                        Query.newBuilder()
+                                .setExportGroup(ExportGroup.newBuilder().setOmitsContents(true)))
                 .getValue();
-        return StoredMessages.parseMessage(GroupState.parser(), state).getOutboxMessageCount() == 0;
+        return !StoredMessages.parseMessage(GroupChunk.parser(), chunk).getHasOutboxMessages();
     }
 
     private static QueryResult executeQuery(KopraClient client, String groupId, Query.Builder query) {
@@ -278,7 +347,7 @@ class BackupRestoreTest {
                 .getResults(0);
     }
 
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    static void waitUntil(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Thread.sleep(10);
         }

@@ -15,6 +15,7 @@ import io.kopra.core.NodeSettings;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.security.CertificateAuthority;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,12 +29,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** A cluster of one node in this JVM. */
+/** A cluster of one node in this JVM, with TLS. */
 final class TestCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration VALIDITY = Duration.ofDays(1);
 
     private final NodeServer server;
     private final Path configFile;
+    private final Path unprivilegedConfigFile;
     private final KopraClient client;
 
     TestCluster(Path directory, String clusterId) throws IOException {
@@ -41,8 +44,11 @@ final class TestCluster implements AutoCloseable {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             address = "127.0.0.1:" + socket.getLocalPort();
         }
+        CertificateAuthority authority =
+                CertificateAuthority.createAuthority(directory.resolve(clusterId + "-certificates"), VALIDITY);
         NodeSettings.Timing defaults = NodeSettings.Timing.DEFAULT;
         NodeConfig.Builder nodeConfig = NodeConfig.newBuilder("a1", address, directory.resolve(clusterId))
+                .setTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), VALIDITY))
                 .setStorageMemoryBytes(16 << 20)
                 .setDiskReserveBytes(0)
                 .setUsesDirectIo(false)
@@ -55,7 +61,11 @@ final class TestCluster implements AutoCloseable {
                         defaults.deduplicationWindow(),
                         defaults.scrubInterval()));
         server = NodeServer.start(nodeConfig.build());
-        ClientConfig config = new ClientConfig("a", Map.of("a", List.of(address)), null, Map.of());
+        ClientConfig config = new ClientConfig(
+                "a", Map.of("a", List.of(address)), authority.issueAdminCertificate("admin", VALIDITY), Map.of());
+        unprivilegedConfigFile = directory.resolve(clusterId + "-client.yaml");
+        new ClientConfig("a", config.seeds(), authority.issueClientCertificate("client", "", VALIDITY), Map.of())
+                .writeFile(unprivilegedConfigFile);
         configFile = directory.resolve(clusterId + ".yaml");
         config.writeFile(configFile);
         Member member =
@@ -74,9 +84,23 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs {@code kopra backup ARGUMENTS}, and returns its JSON output. */
     JsonObject runBackupCommand(int expectedExitStatus, String... arguments) {
+        return runBackupCommand(configFile, expectedExitStatus, arguments);
+    }
+
+    JsonObject runWithClientCertificate(int expectedExitStatus, String... arguments) {
+        return runBackupCommand(unprivilegedConfigFile, expectedExitStatus, arguments);
+    }
+
+    private JsonObject runBackupCommand(Path configFile, int expectedExitStatus, String... arguments) {
+        List<String> allArguments = new ArrayList<>(List.of(arguments));
+        allArguments.addAll(List.of("--config", configFile.toString(), "--timeout", "30"));
+        return runOffline(expectedExitStatus, allArguments.toArray(String[]::new));
+    }
+
+    JsonObject runOffline(int expectedExitStatus, String... arguments) {
         List<String> commandLine = new ArrayList<>(List.of("backup"));
         commandLine.addAll(List.of(arguments));
-        commandLine.addAll(List.of("--config", configFile.toString(), "--timeout", "30", "--json"));
+        commandLine.add("--json");
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         int exitStatus = Main.runCommandLine(
                 commandLine,

@@ -24,6 +24,7 @@ final class Controller {
     private final NodeContext context;
     private final MapStore store;
     private final MemberMonitor monitor;
+    private final BackupChanges backupChanges = new BackupChanges();
 
     /** A change has failed, and may yet have committed a map that no node has adopted. */
     private boolean needsRead;
@@ -112,7 +113,10 @@ final class Controller {
     }
 
     private ShardMap planMap(ShardMap shardMap) {
-        return MapPlanner.planMap(shardMap, monitor.collectObservations());
+        ShardMap planned = MapPlanner.planMap(shardMap, monitor.collectObservations());
+        return planned.getVersion() > shardMap.getVersion()
+                ? planned
+                : backupChanges.endExpiredCut(shardMap, context.getNowNanos());
     }
 
     /** Executes an operator's change. This node need not be the controller. */

@@ -46,6 +46,9 @@ final class OperatorChanges {
                 changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId);
             case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
             case FORCE_START -> {}
+            case BACKUP -> {
+                return BackupChanges.applyChange(shardMap, change.getBackup());
+            }
             case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
         }
         if (isForced) {

@@ -108,7 +108,7 @@ final class DeliveryStream {
      *
      * @param isInherited whether an earlier stream or leader may have sent the message
      */
-    Delivery startDelivery(String senderGroupId, Payload payload, boolean isInherited) {
+    Delivery.Builder startDelivery(String senderGroupId, Payload payload, boolean isInherited) {
         Delivery.Builder delivery = Delivery.newBuilder()
                 .setSenderGroupId(senderGroupId)
                 .setSequence(payload.sequence())
@@ -123,7 +123,7 @@ final class DeliveryStream {
         unacknowledgedSequences.add(payload.sequence());
         outstandingCallCount++;
         outstandingBytes += payload.sizeBytes();
-        return delivery.build();
+        return delivery;
     }
 
     /** A success also acknowledges every earlier message; {@code onAcknowledged} receives each of them once. */

@@ -34,6 +34,10 @@ public final class OutboxDispatcher {
      */
     public void handleCommit(String groupId, GroupState state) {
         Sender sender = senders.get(groupId);
+        if (sender != null && sender.getGeneration() != state.getGeneration()) {
+            closeSender(sender);
+            sender = null;
+        }
         if (sender == null) {
             if (senders.size() >= maxSenderCount) {
                 return;

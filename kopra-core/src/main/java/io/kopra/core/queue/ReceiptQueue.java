@@ -114,11 +114,22 @@ final class ReceiptQueue {
             }
             batch.add(getOldestReceipts().remove().receipt());
         }
+        startCleanup(batch, OutboxCleanup.getDefaultInstance());
+    }
+
+    /** Commits an entry in a group whose outbox has outlived a restore of the cluster. Only its true leader can. */
+    void raiseGeneration() {
+        if (!isCleaning) {
+            startCleanup(List.of(), OutboxCleanup.newBuilder().setIsForced(true).build());
+        }
+    }
+
+    private void startCleanup(List<DeliveryReceipt> batch, OutboxCleanup cleanup) {
         isCleaning = true;
         submitCleanup(Call.newBuilder()
                 .setRequest(Request.newBuilder().setGroupId(groupId).setTimeoutMillis(Sender.CALL_TIMEOUT_MILLIS))
                 .setIsPrivileged(true)
-                .setOutboxCleanup(OutboxCleanup.getDefaultInstance())
+                .setOutboxCleanup(cleanup)
                 .addAllDeliveryReceipts(batch)
                 .build());
     }

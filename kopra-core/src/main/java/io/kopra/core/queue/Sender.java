@@ -1,6 +1,7 @@
 package io.kopra.core.queue;
 
 import io.kopra.api.RowReader;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.DeliveryReceipt;
@@ -39,6 +40,7 @@ final class Sender {
     private static final long MAX_OWN_MESSAGE_AGE_MILLIS = 500;
 
     private final String groupId;
+    private final long generation;
     private final OutboxDispatcher dispatcher;
     private final OutboxHost host;
     private final DispatchBudget budget;
@@ -73,6 +75,7 @@ final class Sender {
 
     Sender(String groupId, GroupState state, OutboxDispatcher dispatcher, OutboxHost host, DispatchBudget budget) {
         this.groupId = groupId;
+        this.generation = state.getGeneration();
         this.dispatcher = dispatcher;
         this.host = host;
         this.budget = budget;
@@ -86,6 +89,10 @@ final class Sender {
 
     String getGroupId() {
         return groupId;
+    }
+
+    long getGeneration() {
+        return generation;
     }
 
     Call attachReceipts(Call call) {
@@ -254,13 +261,17 @@ final class Sender {
                         .setGroupId(stream.getReceiverGroupId())
                         .setTimeoutMillis(CALL_TIMEOUT_MILLIS))
                 .setIsPrivileged(true)
-                .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload)))
+                .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload))
+                        .setGeneration(generation))
                 .build();
         host.submitCall(call, response -> {
             outstandingBytes -= payload.sizeBytes();
             releaseBytes(payload.sizeBytes());
             if (isClosed) {
                 return;
+            }
+            if (response.getError().getCode() == ErrorCode.STALE_POSITION) {
+                receipts.raiseGeneration();
             }
             finishRetry(stream);
             stream.finishDelivery(

@@ -19,6 +19,7 @@ import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.transaction.GroupExport;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a read from the local rows if its consistency allows, and otherwise passes it to a site that can. */
@@ -168,7 +169,7 @@ public final class ReadService {
                     ErrorCode.OVERLOADED,
                     "The node holds too many read-only transactions, in total or for this connection");
         }
-        return null;
+        return GroupExport.checkCutEpoch(read, context.topology().getShardMap());
     }
 
     private void servePinnedRead(VoterSet voters, ReadJob job) {

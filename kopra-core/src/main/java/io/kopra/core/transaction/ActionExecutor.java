@@ -33,8 +33,7 @@ final class ActionExecutor {
             case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
             case DELETE_GROUP -> deleteGroup(entry);
             case RESOLVE_DEAD_LETTER -> resolveDeadLetter(commit.getResolveDeadLetter(), groupId, authority, entry);
-            case RESTORE_CHUNK -> Restores.applyChunk(commit.getRestoreChunk(), entry);
-            case IMPORT_ROWS -> Restores.importRows(commit.getImportRows(), authority, entry);
+            case RESTORE_CHUNK -> Restores.applyChunk(commit.getRestoreChunk(), authority, entry);
             // The state that the entry starts from already has the new placement.
             case SET_PLACEMENT -> ByteString.EMPTY;
             case ACTION_NOT_SET -> throw new IllegalArgumentException("commit has no action");
@@ -73,6 +72,7 @@ final class ActionExecutor {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         Restores.discardStagedRows(entry);
         entry.getState().setIsDeleted(true);
+        Inbox.deleteDeadLetters(entry);
         ResultEraser.startErasure(entry);
         return ByteString.EMPTY;
     }

@@ -67,6 +67,7 @@ final class EntryBuilder {
     }
 
     Evaluation.Append buildAppend(Response response) {
-        return new Evaluation.Append(response, effects.build(), state.build());
+        Evaluation.Append append = new Evaluation.Append(response, effects.build(), state.build());
+        return state.hasCut() ? BackupCuts.preserveCut(append, context) : append;
     }
 }

@@ -84,7 +84,7 @@ public final class Evaluator {
                         .allMatch(Evaluator::isDeleteStep);
             case RESOLVE_DEAD_LETTER -> commit.getResolveDeadLetter().getIsDiscarded();
             case DELETE_GROUP, SET_PLACEMENT -> true;
-            case PROCEDURE_CALL, RESTORE_CHUNK, IMPORT_ROWS, ACTION_NOT_SET -> false;
+            case PROCEDURE_CALL, RESTORE_CHUNK, ACTION_NOT_SET -> false;
         };
     }
 
@@ -92,6 +92,7 @@ public final class Evaluator {
     public static boolean isShort(Call call, GroupState state) {
         CommitRequest commit = call.getRequest().getCommit();
         return commit.hasWrites()
+                && !state.hasCut()
                 && commit.getWrites().getMessagesCount() == 0
                 && commit.getWrites().getMutationsCount() <= MAX_SHORT_MUTATIONS
                 && commit.getSerializedSize() <= MAX_SHORT_BYTES
@@ -112,6 +113,10 @@ public final class Evaluator {
     }
 
     private Evaluation decideCall(Call call, EvaluationContext context, @Nullable RequestError refusal) {
+        RequestError restoreRefusal = ClusterRestores.findRefusal(call, context.state());
+        if (restoreRefusal != null) {
+            return createAnswer(context, restoreRefusal);
+        }
         return switch (call.getCommandCase()) {
             case COMMAND_NOT_SET -> decideCommit(call, context, refusal);
             case DELIVERY -> decideDelivery(call, context, refusal);
@@ -167,7 +172,11 @@ public final class Evaluator {
         }
         Response recordedResponse = response.setPosition(entry.getPosition()).build();
         transactionRecords.recordResponse(commit, recordedResponse, entry);
-        Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
+        // A chunk may have replaced the outbox, which the reads of its entry do not show. A cleanup repeats the
+        // receipts.
+        if (!commit.hasRestoreChunk()) {
+            Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
+        }
         return entry.getState().getLastDeletion().getPosition() == recordedResponse.getPosition()
                 ? buildDeletion(entry, recordedResponse)
                 : entry.buildAppend(recordedResponse);
@@ -236,7 +245,7 @@ public final class Evaluator {
     private static Evaluation decideCleanup(Call call, EvaluationContext context) {
         EntryBuilder entry = new EntryBuilder(context);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
-        return entry.hasMutations()
+        return entry.hasMutations() || call.getOutboxCleanup().getIsForced()
                 ? entry.buildAppend(createResponse(entry.getPosition()))
                 : new Evaluation.Answer(createResponse(context.getClientPosition()));
     }

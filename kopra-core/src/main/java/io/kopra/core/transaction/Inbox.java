@@ -1,6 +1,7 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
@@ -20,6 +21,7 @@ final class Inbox {
     }
 
     static void raiseHighWaterMark(Delivery delivery, EntryBuilder entry) {
+        entry.getState().setUsesQueues(true);
         entry.addMutation(RowSpace.HIGH_WATER_MARKS.createPut(
                 delivery.getSenderGroupIdBytes(), OutboxKeys.encodeSequence(delivery.getSequence())));
     }
@@ -40,6 +42,13 @@ final class Inbox {
         entry.addMutation(RowSpace.DEAD_LETTERS.createPut(
                 OutboxKeys.encodeSequence(entry.createSequence(index)), deadLetter.toByteString()));
         entry.getState().setDeadLetterCount(entry.getState().getDeadLetterCount() + 1);
+    }
+
+    static void deleteDeadLetters(EntryBuilder entry) {
+        if (entry.getState().getDeadLetterCount() > 0) {
+            entry.addMutation(RowSpace.DEAD_LETTERS.createRangeDelete(KeyRanges.ALL_KEYS));
+            entry.getState().clearDeadLetterCount();
+        }
     }
 
     /** Throws {@code INVALID_REQUEST} if the group has no such dead letter. */

@@ -45,7 +45,7 @@ final class Outbox {
             entry.addMutation(
                     RowSpace.OUTBOX_REFERENCE_COUNTS.createPut(messageKey, Counters.encodeCounter(receiverCount)));
         }
-        GroupState.Builder state = entry.getState().setLastOutboxPosition(sequence.getPosition());
+        GroupState.Builder state = entry.getState().setUsesQueues(true).setLastOutboxPosition(sequence.getPosition());
         if (state.getOutboxMessageCount() == 0) {
             state.setFirstOutboxPosition(sequence.getPosition());
         }

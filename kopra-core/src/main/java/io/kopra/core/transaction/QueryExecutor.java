@@ -1,11 +1,9 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.RowReader;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
@@ -34,9 +32,11 @@ public final class QueryExecutor {
                 case GET -> getRow(query.getGet(), userRows);
                 case SCAN -> userRows.scanRows(query.getScan());
                 case SCAN_DEAD_LETTERS -> scanDeadLetters(query.getScanDeadLetters(), allRowSpaces);
-                case SCAN_STORED_ROWS -> scanStoredRows(query.getScanStoredRows(), allRowSpaces);
-                case GET_STORED_STATE ->
-                    QueryResult.newBuilder().setValue(state.toByteString()).build();
+                case EXPORT_GROUP ->
+                    QueryResult.newBuilder()
+                            .setValue(GroupExport.exportChunk(query.getExportGroup(), state, allRowSpaces)
+                                    .toByteString())
+                            .build();
                 case KIND_NOT_SET -> throw new IllegalArgumentException("query has no kind");
             };
             results.add(result);
@@ -67,14 +67,6 @@ public final class QueryExecutor {
         return value == null
                 ? QueryResult.getDefaultInstance()
                 : QueryResult.newBuilder().setValue(value).build();
-    }
-
-    private static QueryResult scanStoredRows(Scan scan, RowReader allRowSpaces) {
-        KeyRange range = scan.getRange();
-        if (KeyRanges.isEmptyRange(range)) {
-            return QueryResult.getDefaultInstance();
-        }
-        return allRowSpaces.scanRows(scan);
     }
 
     private static QueryResult scanDeadLetters(Scan scan, RowReader allRowSpaces) {

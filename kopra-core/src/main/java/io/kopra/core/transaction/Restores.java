@@ -1,21 +1,15 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
-import io.kopra.api.Limits;
 import io.kopra.api.Positions;
-import io.kopra.api.RequestValidator;
 import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.ImportRows;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.proto.OutboxMessage;
-import io.kopra.core.proto.StoredDeadLetter;
 
 /**
  * The commits of a restore (journal/backup.md). Chunks fill the group's unused user row space, and the last one
@@ -24,12 +18,26 @@ import io.kopra.core.proto.StoredDeadLetter;
  */
 final class Restores {
     private static final ByteString PROGRESS_KEY = ByteString.EMPTY;
+    private static final ByteString COMPLETE = Counters.encodeCounter(Long.MAX_VALUE);
 
     private Restores() {}
 
-    static ByteString applyChunk(RestoreChunk chunk, EntryBuilder entry) {
+    /** Returns the index of the next chunk as a counter, or {@link #COMPLETE}. */
+    static ByteString applyChunk(RestoreChunk chunk, Authority authority, EntryBuilder entry) {
         GroupState state = entry.getContext().state();
+        if (chunk.getGeneration() != 0) {
+            ClusterRestores.checkChunk(chunk, authority, state);
+        }
+        if (chunk.getRestoreId() != 0
+                && chunk.getRestoreId() == state.getLastRestore().getRestoreId()) {
+            return COMPLETE;
+        }
         ByteString progress = entry.readValue(RowSpace.RESTORE, PROGRESS_KEY);
+        if (progress != null
+                && progress.startsWith(Counters.encodeCounter(chunk.getRestoreId()))
+                && KeyRanges.compareKeys(progress, encodeProgress(chunk, chunk.getChunkIndex())) > 0) {
+            return progress.substring(Long.BYTES);
+        }
         if (chunk.getChunkIndex() != 0
                 && !encodeProgress(chunk, chunk.getChunkIndex()).equals(progress)) {
             throw new KopraException(
@@ -53,7 +61,10 @@ final class Restores {
         if (chunk.getIsLast()) {
             switchSpaces(chunk, entry);
         }
-        return ByteString.EMPTY;
+        if (chunk.getGeneration() != 0) {
+            ClusterRestores.restoreQueues(chunk, entry);
+        }
+        return chunk.getIsLast() ? COMPLETE : Counters.encodeCounter(chunk.getChunkIndex() + 1);
     }
 
     private static void switchSpaces(RestoreChunk lastChunk, EntryBuilder entry) {
@@ -64,9 +75,13 @@ final class Restores {
                 .setPositionOffset(state.getPositionOffset()
                         + Positions.computeJump(entry.getPosition(), lastChunk.getMinPosition()));
         if (lastChunk.getIsDeleted()) {
+            if (lastChunk.getGeneration() == 0) {
+                Inbox.deleteDeadLetters(entry);
+            }
             ResultEraser.startErasure(entry);
         }
         RestoredTransactions.switchRecords(lastChunk, entry);
+        state.getLastRestoreBuilder().setRestoreId(lastChunk.getRestoreId());
     }
 
     private static void clearStagingSpaces(EntryBuilder entry) {
@@ -80,40 +95,6 @@ final class Restores {
         if (entry.readValue(RowSpace.RESTORE, PROGRESS_KEY) != null) {
             clearStagingSpaces(entry);
             entry.addMutation(RowSpace.RESTORE.createDelete(PROGRESS_KEY));
-        }
-    }
-
-    /** Messages and dead letters get new sequences, and keep the authority of their first sender. */
-    static ByteString importRows(ImportRows request, Authority callerAuthority, EntryBuilder entry) {
-        if (!callerAuthority.getIsPrivileged()
-                || !callerAuthority.getGroupPrefix().isEmpty()) {
-            throw new KopraException(ErrorCode.PERMISSION_DENIED, "ImportRows requires an admin certificate");
-        }
-        Limits.checkLimit("Imported row count", request.getRowsCount(), Limits.MAX_MESSAGES);
-        for (int index = 0; index < request.getRowsCount(); index++) {
-            try {
-                importRow(request.getRows(index), index, entry);
-            } catch (InvalidProtocolBufferException exception) {
-                throw new KopraException(ErrorCode.INVALID_REQUEST, "Imported row " + index + " is malformed");
-            }
-            long receiverCount = entry.getState().getOutboxMessageCount()
-                    - entry.getContext().state().getOutboxMessageCount();
-            Limits.checkLimit("Message count", receiverCount, Limits.MAX_MESSAGES);
-        }
-        return ByteString.EMPTY;
-    }
-
-    private static void importRow(Row row, int index, EntryBuilder entry) throws InvalidProtocolBufferException {
-        if (RowSpace.OUTBOX_MESSAGES.containsKey(row.getKey())) {
-            OutboxMessage message = OutboxMessage.parseFrom(row.getValue());
-            RequestValidator.validateMessage(message.getMessage());
-            Outbox.enqueueMessage(message.getMessage(), index, message.getAuthority(), entry);
-        } else if (RowSpace.DEAD_LETTERS.containsKey(row.getKey())) {
-            StoredDeadLetter deadLetter = StoredDeadLetter.parseFrom(row.getValue());
-            RequestValidator.validateMessage(deadLetter.getDeadLetter().getMessage());
-            Inbox.storeDeadLetter(deadLetter, index, entry);
-        } else {
-            throw new KopraException(ErrorCode.INVALID_REQUEST, "Imported row " + index + " has an unsupported key");
         }
     }
 

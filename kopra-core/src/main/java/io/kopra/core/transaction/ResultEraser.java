@@ -22,16 +22,12 @@ final class ResultEraser {
 
     private ResultEraser() {}
 
-    /** Records that {@code entry} deletes the group, deletes the dead letters, and erases the first records. */
+    /** Records that {@code entry} deletes the group, and erases the first records. */
     static void startErasure(EntryBuilder entry) {
-        GroupState.Builder state = entry.getState();
-        if (state.getDeadLetterCount() > 0) {
-            entry.addMutation(RowSpace.DEAD_LETTERS.createRangeDelete(KeyRanges.ALL_KEYS));
-            state.clearDeadLetterCount();
-        }
-        state.setLastDeletion(LastDeletion.newBuilder()
-                .setPosition(entry.getPosition())
-                .setNextRecordKey(RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY)));
+        entry.getState()
+                .setLastDeletion(LastDeletion.newBuilder()
+                        .setPosition(entry.getPosition())
+                        .setNextRecordKey(RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY)));
         continueErasure(entry);
     }
 

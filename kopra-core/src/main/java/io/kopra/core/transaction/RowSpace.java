@@ -35,7 +35,9 @@ public enum RowSpace {
     /** The transaction records of the backup that {@link #USER} was restored from, or is being staged from. */
     RESTORED_IDS(10),
     /** The same for {@link #USER_ALTERNATE}. */
-    RESTORED_IDS_ALTERNATE(11);
+    RESTORED_IDS_ALTERNATE(11),
+    /** What rows were at the cut of a backup; see {@link CutRows}. */
+    BEFORE_IMAGES(32);
 
     private final byte prefixByte;
 

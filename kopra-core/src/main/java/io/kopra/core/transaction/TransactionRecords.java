@@ -85,7 +85,7 @@ final class TransactionRecords {
         if (commit.hasRestoreChunk()) {
             return commit.getRestoreChunk().getIsLast() ? UndoPolicy.UNDO_POLICY_REFUSE : UndoPolicy.UNDO_POLICY_KEEP;
         }
-        if (commit.hasSetPlacement() || commit.hasImportRows()) {
+        if (commit.hasSetPlacement()) {
             return UndoPolicy.UNDO_POLICY_KEEP;
         }
         boolean hasMessages = entry.getState().getOutboxMessageCount()

@@ -28,6 +28,7 @@ import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.LoadSampler;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.transaction.BackupCuts;
 import io.kopra.core.transaction.EvaluationContext;
 import io.kopra.core.transaction.Evaluator;
 import java.time.Duration;
@@ -303,7 +304,10 @@ public final class WritePipeline {
     }
 
     private GroupState createState(Replica replica, Placement placement) {
-        GroupState state = replica.getStateAt(replica.getLastPosition());
+        GroupState state = BackupCuts.adoptBackupState(
+                replica.getStateAt(replica.getLastPosition()),
+                replica.getLastPosition(),
+                context.topology().getShardMap().getBackup());
         int recoveryCount =
                 context.topology().getShardMap().getShards(replica.getShard()).getRecoveryCount();
         return state.getPlacement().equals(placement) && state.getRecoveryCount() == recoveryCount

@@ -25,10 +25,10 @@ import io.kopra.api.Transaction;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ConditionalWriteResult;
 import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.ImportRows;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.InvariantViolationError;
 import io.kopra.core.proto.Call;
@@ -192,7 +192,8 @@ class EvaluatorTest {
                 .setGroupPrefix("tenant/")
                 .build();
         Call systemGroup = createCall(createSend("", List.of(Shards.SYSTEM_GROUP_PREFIX + "map")));
-        Call unprivilegedImport = createCall(createCommit().setImportRows(ImportRows.getDefaultInstance()));
+        Call unprivilegedImport = createCall(
+                createCommit().setRestoreChunk(RestoreChunk.newBuilder().setGeneration(1)));
         for (Call call : List.of(otherTenant, systemGroup, unprivilegedImport)) {
             assertThat(group.submitCall(call).getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
         }

@@ -5,6 +5,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.CollectStatusesRequest;
 import io.kopra.api.proto.CollectStatusesResponse;
 import io.kopra.api.proto.DescribeReplicaRequest;
@@ -35,14 +37,21 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     private final Node node;
     private final Supplier<NodeStatus> statusReader;
     private final StatusCollector statusCollector;
+    private final BackupTasks backupTasks;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
 
     /** {@code statusReader} is called on the event loop. */
-    public AdminService(EventLoop loop, Node node, Supplier<NodeStatus> statusReader, StatusCollector statusCollector) {
+    public AdminService(
+            EventLoop loop,
+            Node node,
+            Supplier<NodeStatus> statusReader,
+            StatusCollector statusCollector,
+            BackupTasks backupTasks) {
         this.loop = loop;
         this.node = node;
         this.statusReader = statusReader;
         this.statusCollector = statusCollector;
+        this.backupTasks = backupTasks;
     }
 
     @Override
@@ -99,6 +108,11 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
                 onFinished.accept(e.getError());
             }
         });
+    }
+
+    @Override
+    public void runBackupTask(BackupTask task, StreamObserver<BackupTaskResult> responses) {
+        backupTasks.startTask(task, (ServerCallStreamObserver<BackupTaskResult>) responses);
     }
 
     private <T> void runOnLoop(Priority priority, StreamObserver<T> responses, Consumer<Consumer<T>> operation) {

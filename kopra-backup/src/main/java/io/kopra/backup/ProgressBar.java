@@ -1,10 +1,10 @@
-package io.kopra.cli.backup;
+package io.kopra.backup;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Prints the progress of one step, at most once a second, as whole lines that also suit a log. Thread-safe. */
-final class ProgressBar {
+public final class ProgressBar {
     private static final int WIDTH = 30;
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -15,18 +15,18 @@ final class ProgressBar {
     private long completed;
     private long nextPrintNanos = System.nanoTime() + INTERVAL_NANOS;
 
-    ProgressBar(Consumer<String> printer, String label, long total, String unit) {
+    public ProgressBar(Consumer<String> printer, String label, long total, String unit) {
         this.printer = printer;
         this.label = label;
         this.total = total;
         this.unit = unit;
     }
 
-    synchronized void addCompleted(long count) {
+    public synchronized void addCompleted(long count) {
         setCompleted(completed + count);
     }
 
-    synchronized void setCompleted(long count) {
+    public synchronized void setCompleted(long count) {
         completed = count;
         if (System.nanoTime() - nextPrintNanos >= 0) {
             nextPrintNanos = System.nanoTime() + INTERVAL_NANOS;
@@ -34,7 +34,7 @@ final class ProgressBar {
         }
     }
 
-    synchronized void finishStep() {
+    public synchronized void finishStep() {
         completed = total;
         printLine();
     }

@@ -1,0 +1,222 @@
+package io.kopra.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.hash.Hashing;
+import io.kopra.api.Positions;
+import io.kopra.api.proto.BackupChange;
+import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.BackupState;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.DeliveryMark;
+import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.GroupRestore;
+import io.kopra.api.proto.ListedGroup;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.RestoreGroups;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.Partition;
+import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.task.GroupClient;
+import io.kopra.backup.task.TaskExecutor;
+import io.kopra.client.KopraClient;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Restores a backup into a running cluster. Repeating a call with the same {@code runId} resumes it. */
+public record BackupRestorer(
+        ClusterControl control,
+        KopraClient client,
+        Backup backup,
+        TaskRunner runner,
+        Consumer<String> progressPrinter) {
+    private static final int MAX_CONCURRENT_READS = 16;
+
+    /** What a restore of the cluster does with the groups that are not in the backup. */
+    public enum OtherGroups {
+        /** Keeps them, and fails if one has sent or received a message, whose other end the restore may undo. */
+        CHECK,
+        KEEP,
+        DELETE
+    }
+
+    /** The message count is that of the (message, receiver) pairs that were queued again. */
+    public record ClusterResult(
+            long groupCount, boolean isOtherCluster, long resentMessageCount, long deletedGroupCount) {}
+
+    /** Replaces the user rows of {@code targetGroupId}, and returns the position from which they are visible. */
+    public long restoreGroup(long runId, String groupId, String targetGroupId) {
+        TaskExecutor.validateGroupId(targetGroupId);
+        GroupEntry entry = backup.findGroup(groupId);
+        if (entry == null) {
+            throw new BackupException("NOT_FOUND", "The backup has no group " + groupId);
+        }
+        RestoreGroups.Builder settings = createSettings(runId, groupId);
+        if (isOtherCluster()) {
+            settings.getTemplateBuilder().setMinPosition(chooseMinPosition());
+        }
+        GroupRestore group = GroupRestore.newBuilder()
+                .setEntry(entry.toBuilder().setGroupId(targetGroupId))
+                .build();
+        return restoreGroups(settings.build(), List.of(group)).getFirst().getClientPosition();
+    }
+
+    /** Verifies the backup, and returns the cluster to it. */
+    public ClusterResult restoreCluster(long runId, OtherGroups otherGroups) {
+        boolean isCut = backup.getManifest().getCutEpoch() != 0;
+        checkArgument(
+                isCut || otherGroups != OtherGroups.DELETE,
+                "--other-groups delete needs a backup that is a cut of the whole cluster");
+        if (!isCut && !isOtherCluster()) {
+            // The backup's queues are of no single moment, and the cluster still has its own.
+            BackupVerifier.verifyBackup(backup, runner, progressPrinter);
+            restorePartitions(createSettings(runId, "").build(), _ -> List.of());
+            return new ClusterResult(backup.getManifest().getGroupCount(), false, 0, 0);
+        }
+        BackupState previous = control.fetchCurrentMap().getBackup();
+        RestoreGroups.Builder settings = createSettings(runId, "");
+        long restoreId = settings.getTemplate().getRestoreId();
+        if (previous.getRestoreRunId() == restoreId && !previous.getIsRestoring()) {
+            progressPrinter.accept("This run has already finished");
+            return new ClusterResult(backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0);
+        }
+        OtherGroups policy = isCut ? otherGroups : OtherGroups.KEEP;
+        MessagesInFlight messages = new MessagesInFlight(backup, runner, progressPrinter);
+        if (previous.getRestoreRunId() != restoreId) {
+            if (policy == OtherGroups.CHECK) {
+                visitOtherGroups("Checking", groups -> checkOtherGroups(groups, messages));
+            }
+            BackupVerifier.verifyBackup(backup, runner, progressPrinter);
+            if (isOtherCluster()) {
+                control.submitChange(MembershipChange.newBuilder()
+                        .setMinPosition(chooseMinPosition())
+                        .build());
+            }
+        }
+        startGeneration(settings);
+        RestoreGroups sharedSettings = settings.build();
+        restorePartitions(sharedSettings, messages::getReceiverMarks);
+        long deletedCount = policy == OtherGroups.KEEP ? 0 : resetOtherGroups(sharedSettings, messages, policy);
+        control.submitChange(BackupChange.Kind.FINISH_RESTORE, restoreId);
+        return new ClusterResult(
+                backup.getManifest().getGroupCount(), isOtherCluster(), messages.getUnappliedCount(), deletedCount);
+    }
+
+    private void startGeneration(RestoreGroups.Builder settings) {
+        long restoreId = settings.getTemplate().getRestoreId();
+        control.fetchCurrentMap();
+        ShardMap shardMap = control.submitChange(BackupChange.Kind.START_RESTORE, restoreId);
+        long generation = shardMap.getBackup().getGeneration();
+        progressPrinter.accept("No message is delivered until this restore finishes, or `kopra backup cancel` ends it");
+        // A run that was cancelled and starts again must not skip the groups that it had restored.
+        settings.getTemplateBuilder()
+                .setRestoreId(restoreId + generation)
+                .setGeneration(generation)
+                .setIsClusterRestore(true);
+        if (isOtherCluster()) {
+            settings.addAllSourceSiteNames(backup.getManifest().getSiteNamesList())
+                    .setSiteCount(shardMap.getSitesCount());
+            shardMap.getSitesList().stream()
+                    .filter(site -> !site.getIsWitnessOnly())
+                    .forEach(site -> settings.addPlacementSites(site.getName()));
+        }
+    }
+
+    private void restorePartitions(RestoreGroups settings, Function<String, List<DeliveryMark>> getReceiverMarks) {
+        Partitions.visitPartitions(
+                "Restoring",
+                backup.listPartitions(),
+                runner,
+                progressPrinter,
+                partition -> restoreGroups(
+                        settings,
+                        backup.readIndex(partition.index()).getGroupsList().stream()
+                                .map(entry -> GroupRestore.newBuilder()
+                                        .setEntry(entry)
+                                        .addAllReceiverMarks(getReceiverMarks.apply(entry.getGroupId()))
+                                        .build())
+                                .toList()));
+    }
+
+    /** Empties groups that did not exist at the cut, and returns their number. */
+    private long resetOtherGroups(RestoreGroups settings, MessagesInFlight messages, OtherGroups policy) {
+        LongAdder resetCount = new LongAdder();
+        visitOtherGroups("Finishing", groups -> {
+            if (policy == OtherGroups.CHECK) {
+                checkOtherGroups(groups, messages);
+            }
+            List<GroupRestore> resets = groups.stream()
+                    .filter(group -> policy == OtherGroups.DELETE || messages.isAbsentReceiver(group.getGroupId()))
+                    .map(group -> GroupRestore.newBuilder()
+                            .setEntry(GroupEntry.newBuilder()
+                                    .setGroupId(group.getGroupId())
+                                    .setHomeSite(group.getHomeSite()))
+                            .build())
+                    .toList();
+            resetCount.add(restoreGroups(settings, resets).size());
+        });
+        return resetCount.sum();
+    }
+
+    private void checkOtherGroups(List<ListedGroup> groups, MessagesInFlight messages) {
+        ConcurrentTasks.runForEach(groups, MAX_CONCURRENT_READS, group -> {
+            String groupId = group.getGroupId();
+            if (!messages.isAbsentReceiver(groupId) && GroupClient.usesQueues(client, groupId, control.getTimeout())) {
+                throw new BackupException(
+                        "OTHER_GROUPS",
+                        "Group " + groupId + " is not in the backup and has sent or received messages, whose other end"
+                                + " the restore may undo. Pass --other-groups delete to delete every group that is not in"
+                                + " the backup, or --other-groups keep to leave them as they are");
+            }
+        });
+    }
+
+    private void visitOtherGroups(String stepName, Consumer<List<ListedGroup>> visitor) {
+        Partitions.visitPartitions(
+                stepName,
+                Partition.listPartitions(control.getShardMap()),
+                runner,
+                progressPrinter,
+                partition -> visitor.accept(new PartitionLister(control)
+                        .listGroups(partition, /* onlyWithBeforeImages= */ false).stream()
+                                .filter(group -> backup.findGroup(group.getGroupId()) == null)
+                                .toList()));
+    }
+
+    private List<GroupEntry> restoreGroups(RestoreGroups settings, List<GroupRestore> groups) {
+        return runner.runTasks(
+                groups.stream()
+                        .map(group -> new TaskRunner.Assignment<>(
+                                group.getEntry().getGroupId(), group.getEntry().getHomeSite(), group))
+                        .toList(),
+                batch -> BackupTask.newBuilder()
+                        .setBackupId(backup.getManifest().getBackupId())
+                        .setRestore(settings.toBuilder().addAllGroups(batch)));
+    }
+
+    /** A run id that is reused with another backup or source group starts another restore. */
+    private RestoreGroups.Builder createSettings(long runId, String sourceGroupId) {
+        BackupManifest manifest = backup.getManifest();
+        long restoreId = Hashing.sha256()
+                .newHasher()
+                .putLong(runId)
+                .putUnencodedChars(manifest.getClusterId() + "/" + manifest.getBackupId() + "/" + sourceGroupId)
+                .hash()
+                .asLong();
+        return RestoreGroups.newBuilder().setTemplate(RestoreChunk.newBuilder().setRestoreId(restoreId));
+    }
+
+    private long chooseMinPosition() {
+        return Positions.chooseRestorePosition(
+                System.currentTimeMillis(), backup.getManifest().getHighestClientPosition());
+    }
+
+    private boolean isOtherCluster() {
+        return !control.getShardMap().getClusterId().equals(backup.getManifest().getClusterId());
+    }
+}

@@ -1,0 +1,95 @@
+package io.kopra.backup;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.BackupChange;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.client.AdminClient;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Starts and ends backups and restores in the shard map. Needs an admin certificate. Thread-safe. */
+public final class ClusterControl {
+    static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(4);
+
+    private final AdminClient admin;
+    private final Duration timeout;
+    private volatile ShardMap shardMap;
+    private int executorIndex;
+
+    /** {@code timeout} applies to each request. {@code shardMap} may be outdated. */
+    public ClusterControl(AdminClient admin, ShardMap shardMap, Duration timeout) {
+        this.admin = admin;
+        this.shardMap = shardMap;
+        this.timeout = timeout;
+    }
+
+    AdminClient getAdmin() {
+        return admin;
+    }
+
+    Duration getTimeout() {
+        return timeout;
+    }
+
+    /** Returns the newest map that this instance has seen. */
+    public ShardMap getShardMap() {
+        return shardMap;
+    }
+
+    /** Returns the latest committed map. */
+    public ShardMap fetchCurrentMap() {
+        return submitChange(BackupChange.Kind.READ, 0);
+    }
+
+    /** Returns the resulting map. A start throws if another command has already ended what it started. */
+    public ShardMap submitChange(BackupChange.Kind kind, long runId) {
+        ShardMap result = submitChange(MembershipChange.newBuilder()
+                .setBackup(
+                        BackupChange.newBuilder().setKind(kind).setRunId(runId).setObservedState(shardMap.getBackup()))
+                .build());
+        if ((kind == BackupChange.Kind.START_CUT && result.getBackup().getCutRunId() != runId)
+                || (kind == BackupChange.Kind.START_RESTORE
+                        && result.getBackup().getRestoreRunId() != runId)) {
+            throw new BackupException("UNAVAILABLE", "Another command has cancelled or replaced this one");
+        }
+        return result;
+    }
+
+    /** Commits the change through any member, and returns the resulting map. It tries every site before it times out. */
+    synchronized ShardMap submitChange(MembershipChange change) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        int siteCount = shardMap.getSitesCount();
+        for (int attempt = 1; ; attempt++, executorIndex++) {
+            int shard = ThreadLocalRandom.current().nextInt(shardMap.getShardsCount());
+            String address =
+                    findVoter(shardMap, shard, executorIndex % siteCount).getAddress();
+            try {
+                shardMap = ConcurrentTasks.callBlocking(
+                        admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), change, NODE_TIMEOUT)::get);
+                return shardMap;
+            } catch (KopraException exception) {
+                boolean hasTimedOut = attempt >= siteCount && System.nanoTime() - deadlineNanos > 0;
+                if (exception.getCode() != ErrorCode.UNAVAILABLE || hasTimedOut) {
+                    throw exception;
+                }
+            }
+            ConcurrentTasks.sleepFor(RETRY_DELAY);
+        }
+    }
+
+    static Member findVoter(ShardMap shardMap, int shard, int site) {
+        int memberId = shardMap.getShards(shard).getMemberIds(site);
+        return shardMap.getMembersList().stream()
+                .filter(member -> member.getMemberId() == memberId)
+                .findAny()
+                .orElseThrow();
+    }
+}

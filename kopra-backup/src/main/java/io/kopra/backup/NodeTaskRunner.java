@@ -1,0 +1,157 @@
+package io.kopra.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.grpc.Context;
+import io.kopra.api.KopraException;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.client.AdminClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each task on a voter of its groups. If that node fails, the voter in the next site repeats the task. */
+public final class NodeTaskRunner implements TaskRunner {
+    private static final int MAX_GROUPS_PER_TASK = 1_000;
+
+    /** A node works on the others while one task finishes its largest group, and while the next is on its way. */
+    private static final int TASKS_PER_NODE = 4;
+
+    private static final int MIN_PARTITION_CONCURRENCY = 16;
+    private static final int MAX_PARTITION_CONCURRENCY = 256;
+
+    /** A task has no useful deadline, because a group may be large and the rate low. Its node is probed instead. */
+    private static final Duration TASK_TIMEOUT = Duration.ofDays(1);
+
+    private static final Duration FAILED_NODE_DELAY = Duration.ofSeconds(30);
+
+    private static final class NodeUsage {
+        final Semaphore permits = new Semaphore(TASKS_PER_NODE, true);
+        volatile long retryNanos = System.nanoTime();
+        volatile @Nullable BackupException lastFailure;
+    }
+
+    private final ClusterControl control;
+    private final BackupTask template;
+    private final Consumer<String> progressPrinter;
+    private final Map<Integer, NodeUsage> nodes = new ConcurrentHashMap<>();
+
+    /** {@code template} has the repository's location and the limits of each task. */
+    public NodeTaskRunner(ClusterControl control, BackupTask template, Consumer<String> progressPrinter) {
+        this.control = control;
+        this.template = template;
+        this.progressPrinter = progressPrinter;
+    }
+
+    @Override
+    public int getPartitionConcurrency() {
+        return Math.clamp(
+                2L * control.getShardMap().getMembersCount(), MIN_PARTITION_CONCURRENCY, MAX_PARTITION_CONCURRENCY);
+    }
+
+    @Override
+    public <T> List<GroupEntry> runTasks(
+            List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask) {
+        return runAtSites(assignments, createTask, 0);
+    }
+
+    /** Runs each assignment {@code siteOffset} sites after its own. */
+    private <T> List<GroupEntry> runAtSites(
+            List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask, int siteOffset) {
+        ShardMap shardMap = control.getShardMap();
+        Map<Integer, List<Assignment<T>>> assignmentsByMemberId = assignments.stream()
+                .collect(Collectors.groupingBy(assignment -> shardMap.getShards(
+                                Shards.computeShard(assignment.groupId(), shardMap.getShardsCount()))
+                        .getMemberIds((assignment.site() + siteOffset) % shardMap.getSitesCount())));
+        List<Member> members = shardMap.getMembersList().stream()
+                .filter(member -> assignmentsByMemberId.containsKey(member.getMemberId()))
+                .toList();
+        Queue<GroupEntry> results = new ConcurrentLinkedQueue<>();
+        boolean isLastSite = siteOffset == shardMap.getSitesCount() - 1;
+        ConcurrentTasks.runForEach(members, members.size(), member -> {
+            List<Assignment<T>> memberAssignments = requireNonNull(assignmentsByMemberId.get(member.getMemberId()));
+            for (List<Assignment<T>> batch : Lists.partition(memberAssignments, MAX_GROUPS_PER_TASK)) {
+                BackupTask.Builder task =
+                        createTask.apply(batch.stream().map(Assignment::work).toList());
+                try {
+                    results.addAll(runOnNode(member, task.mergeFrom(template).build()));
+                } catch (BackupException exception) {
+                    if (isLastSite || Thread.currentThread().isInterrupted()) {
+                        throw exception;
+                    }
+                    results.addAll(runAtSites(batch, createTask, siteOffset + 1));
+                }
+            }
+        });
+        return List.copyOf(results);
+    }
+
+    private List<GroupEntry> runOnNode(Member member, BackupTask task) {
+        NodeUsage node = nodes.computeIfAbsent(member.getMemberId(), _ -> new NodeUsage());
+        return ConcurrentTasks.callWithPermits(node.permits, 1, () -> {
+            BackupException lastFailure = node.lastFailure;
+            if (lastFailure != null && System.nanoTime() - node.retryNanos < 0) {
+                throw lastFailure;
+            }
+            BackupTaskResult result;
+            try {
+                result = callNode(member.getAddress(), task);
+            } catch (KopraException exception) {
+                BackupException failure = new BackupException(
+                        exception.getCode().name(), exception.getError().getMessage());
+                node.retryNanos = System.nanoTime() + FAILED_NODE_DELAY.toNanos();
+                node.lastFailure = failure;
+                progressPrinter.accept("Node %s is skipped: %s".formatted(member.getNodeName(), failure.getMessage()));
+                throw failure;
+            }
+            if (!result.getErrorCode().isEmpty()) {
+                throw new BackupException(
+                        result.getErrorCode(), "Node %s: %s".formatted(member.getNodeName(), result.getErrorMessage()));
+            }
+            return result.getGroupsList();
+        });
+    }
+
+    /** Leaving this method cancels the call, and so stops the task. */
+    private BackupTaskResult callNode(String address, BackupTask task) {
+        AdminClient admin = control.getAdmin();
+        try (Context.CancellableContext context = Context.current().withCancellation()) {
+            Context previous = context.attach();
+            CompletableFuture<BackupTaskResult> call;
+            try {
+                call = admin.callMethod(address, AdminGrpc.getRunBackupTaskMethod(), task, TASK_TIMEOUT);
+            } finally {
+                context.detach(previous);
+            }
+            return ConcurrentTasks.callBlocking(() -> {
+                while (true) {
+                    try {
+                        return call.get(control.getTimeout().toNanos(), TimeUnit.NANOSECONDS);
+                    } catch (TimeoutException _) {
+                        admin.getStatus(address, control.getTimeout()).get();
+                    }
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.kopra.backup;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListedGroup;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.ShardRange;
+import io.kopra.backup.repository.Partition;
+import io.kopra.backup.storage.ConcurrentTasks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Lists the groups of a partition. A voter lacks what was committed while it was down, so the lists of a majority are
+ * merged. Each of those voters has the map of {@code control}, so any later commit reaches a voter that has it.
+ */
+record PartitionLister(ClusterControl control) {
+    /** Returns each group with the highest positions that a voter has listed, ordered by id. */
+    List<ListedGroup> listGroups(Partition partition, boolean onlyWithBeforeImages) {
+        long deadlineNanos = System.nanoTime() + control.getTimeout().toNanos();
+        for (ShardMap shardMap = control.getShardMap(); ; shardMap = control.fetchCurrentMap()) {
+            try {
+                Map<String, ListedGroup> groups = new TreeMap<>();
+                for (int shard = partition.firstShard(); shard < partition.endShard(); ) {
+                    ShardRange range = findRangeWithSameVoters(shardMap, shard, partition.endShard());
+                    ListGroupsRequest request = ListGroupsRequest.newBuilder()
+                            .setIncludesDeleted(true)
+                            .setShards(range)
+                            .setOnlyWithBeforeImages(onlyWithBeforeImages)
+                            .build();
+                    listAtMajority(shardMap, request)
+                            .forEach(group -> groups.merge(group.getGroupId(), group, PartitionLister::mergeGroups));
+                    shard = range.getEndShard();
+                }
+                return groups.values().stream()
+                        .filter(group -> !group.getGroupId().startsWith(Shards.SYSTEM_GROUP_PREFIX))
+                        .toList();
+            } catch (KopraException exception) {
+                if (exception.getCode() != ErrorCode.NO_MAJORITY || System.nanoTime() - deadlineNanos > 0) {
+                    throw exception;
+                }
+            }
+            ConcurrentTasks.sleepFor(ClusterControl.RETRY_DELAY);
+        }
+    }
+
+    private static ShardRange findRangeWithSameVoters(ShardMap shardMap, int firstShard, int maxEndShard) {
+        List<Integer> voterIds = shardMap.getShards(firstShard).getMemberIdsList();
+        int endShard = firstShard + 1;
+        while (endShard < maxEndShard
+                && shardMap.getShards(endShard).getMemberIdsList().equals(voterIds)) {
+            endShard++;
+        }
+        return ShardRange.newBuilder()
+                .setFirstShard(firstShard)
+                .setEndShard(endShard)
+                .setMinShardMapVersion(shardMap.getVersion())
+                .build();
+    }
+
+    private List<ListedGroup> listAtMajority(ShardMap shardMap, ListGroupsRequest request) {
+        BlockingQueue<CompletableFuture<List<ListedGroup>>> finishedListings = new LinkedBlockingQueue<>();
+        int siteCount = shardMap.getSitesCount();
+        int shard = request.getShards().getFirstShard();
+        for (int site = 0; site < siteCount; site++) {
+            CompletableFuture<List<ListedGroup>> listing =
+                    listPages(ClusterControl.findVoter(shardMap, shard, site).getAddress(), request, new ArrayList<>());
+            var _ = listing.whenComplete((_, _) -> finishedListings.add(listing));
+        }
+        List<ListedGroup> groups = new ArrayList<>();
+        List<String> failures = new ArrayList<>();
+        for (int answerCount = 0; answerCount <= siteCount / 2; ) {
+            try {
+                groups.addAll(ConcurrentTasks.callBlocking(
+                        () -> finishedListings.take().get()));
+                answerCount++;
+            } catch (KopraException exception) {
+                if (exception.getCode() == ErrorCode.PERMISSION_DENIED) {
+                    throw exception;
+                }
+                failures.add(exception.getError().getMessage());
+                if (failures.size() > siteCount / 2) {
+                    throw new KopraException(
+                            ErrorCode.NO_MAJORITY, "Too few voters listed shard " + shard + ": " + failures);
+                }
+            }
+        }
+        return groups;
+    }
+
+    private CompletableFuture<List<ListedGroup>> listPages(
+            String address, ListGroupsRequest request, List<ListedGroup> groups) {
+        return control.getAdmin()
+                .listGroups(address, request, control.getTimeout())
+                .thenCompose(page -> {
+                    groups.addAll(page.getGroupsList());
+                    return page.getNextPageToken().isEmpty()
+                            ? CompletableFuture.completedFuture(groups)
+                            : listPages(
+                                    address,
+                                    request.toBuilder()
+                                            .setPageToken(page.getNextPageToken())
+                                            .build(),
+                                    groups);
+                });
+    }
+
+    private static ListedGroup mergeGroups(ListedGroup first, ListedGroup second) {
+        return (first.getCommitPosition() >= second.getCommitPosition() ? first : second)
+                .toBuilder()
+                        .setLastPosition(Math.max(first.getLastPosition(), second.getLastPosition()))
+                        .build();
+    }
+}

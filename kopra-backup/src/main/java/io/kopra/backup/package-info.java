@@ -1,0 +1,2 @@
+/** Coordinates backups and restores (docs/backup.md, journal/backup-repository.md). */
+package io.kopra.backup;

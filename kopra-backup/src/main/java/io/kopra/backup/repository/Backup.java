@@ -1,0 +1,79 @@
+package io.kopra.backup.repository;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.ChunkExtent;
+import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.PartitionIndex;
+import io.kopra.backup.storage.BackupException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A finished backup. Finding a group reads one index. Thread-safe. */
+public final class Backup {
+    private static final int MAX_CACHED_INDEXES = 128;
+
+    private final Repository repository;
+    private final BackupManifest manifest;
+    private final Cache<Integer, Map<String, GroupEntry>> entriesByPartition =
+            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_INDEXES).build();
+
+    Backup(Repository repository, BackupManifest manifest) {
+        this.repository = repository;
+        this.manifest = manifest;
+    }
+
+    public Repository getRepository() {
+        return repository;
+    }
+
+    public BackupManifest getManifest() {
+        return manifest;
+    }
+
+    public List<Partition> listPartitions() {
+        return Partition.listPartitions(manifest);
+    }
+
+    public PartitionIndex readIndex(int partition) {
+        PartitionIndex index = repository.findIndex(manifest.getBackupId(), partition);
+        if (index == null) {
+            throw BackupException.createDamageException(
+                    repository.store(), "backup %s lacks index %d".formatted(manifest.getBackupId(), partition));
+        }
+        return index;
+    }
+
+    public @Nullable GroupEntry findGroup(String groupId) {
+        int partition = Shards.computeShard(groupId, manifest.getShardCount()) / manifest.getShardsPerPartition();
+        Map<String, GroupEntry> entries = entriesByPartition.getIfPresent(partition);
+        if (entries == null) {
+            entries = Maps.uniqueIndex(readIndex(partition).getGroupsList(), GroupEntry::getGroupId);
+            entriesByPartition.put(partition, entries);
+        }
+        return entries.get(groupId);
+    }
+
+    /** Adds the groups of {@code index} to the totals of {@code manifest}. */
+    public static void addToTotals(BackupManifest.Builder manifest, PartitionIndex index) {
+        manifest.setGroupCount(manifest.getGroupCount() + index.getGroupsCount())
+                .setTotalBytes(manifest.getTotalBytes() + countStoredBytes(index.getGroupsList()))
+                .setWrittenBytes(manifest.getWrittenBytes() + index.getWrittenBytes());
+        for (GroupEntry group : index.getGroupsList()) {
+            manifest.setRowCount(manifest.getRowCount() + group.getRowCount())
+                    .setUncompressedBytes(manifest.getUncompressedBytes() + group.getSizeBytes())
+                    .setHighestClientPosition(Math.max(manifest.getHighestClientPosition(), group.getClientPosition()));
+        }
+    }
+
+    public static long countStoredBytes(List<GroupEntry> groups) {
+        return groups.stream()
+                .flatMap(group -> group.getChunksList().stream())
+                .mapToLong(ChunkExtent::getLength)
+                .sum();
+    }
+}

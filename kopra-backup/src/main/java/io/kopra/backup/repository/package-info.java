@@ -1,0 +1,2 @@
+/** The format of backups: manifests, indexes and packs of compressed chunks. */
+package io.kopra.backup.repository;

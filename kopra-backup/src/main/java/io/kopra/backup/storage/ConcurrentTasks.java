@@ -1,0 +1,95 @@
+package io.kopra.backup.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Applies a blocking function to many items, on virtual threads. Unlike with a stream, a slow item delays no other. */
+public final class ConcurrentTasks {
+    private ConcurrentTasks() {}
+
+    public static <T> void runForEach(List<T> items, int maxConcurrency, Consumer<T> action) {
+        mapItems(items, maxConcurrency, item -> {
+            action.accept(item);
+            return true;
+        });
+    }
+
+    /** Returns the results in order. The first failure, or an interrupt, interrupts the other calls and is thrown at once. */
+    public static <T, R> List<R> mapItems(List<T> items, int maxConcurrency, Function<T, R> function) {
+        AtomicReferenceArray<R> results = new AtomicReferenceArray<>(items.size());
+        AtomicInteger nextIndex = new AtomicInteger();
+        int threadCount = Math.min(maxConcurrency, items.size());
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        CompletionService<Boolean> threads = new ExecutorCompletionService<>(executor);
+        try {
+            for (int count = 0; count < threadCount; count++) {
+                var _ = threads.submit(() -> {
+                    for (int index = nextIndex.getAndIncrement();
+                            index < items.size();
+                            index = nextIndex.getAndIncrement()) {
+                        results.set(index, function.apply(items.get(index)));
+                    }
+                    return true;
+                });
+            }
+            for (int count = 0; count < threadCount; count++) {
+                callBlocking(() -> threads.take().get());
+            }
+        } finally {
+            nextIndex.set(items.size());
+            executor.shutdownNow();
+        }
+        return IntStream.range(0, items.size()).mapToObj(results::get).toList();
+    }
+
+    public static <T> T callWithPermits(Semaphore permits, int permitCount, Supplier<T> call) {
+        return callBlocking(() -> {
+            permits.acquire(permitCount);
+            try {
+                return call.get();
+            } finally {
+                permits.release(permitCount);
+            }
+        });
+    }
+
+    public static void sleepFor(Duration duration) {
+        callBlocking(() -> {
+            Thread.sleep(duration);
+            return true;
+        });
+    }
+
+    /** A wait that may be interrupted, or end with the failure of a future. */
+    public interface BlockingCall<T> {
+        T call() throws InterruptedException, ExecutionException;
+    }
+
+    /** Throws the cause of a future's failure, and {@link BackupException} on an interrupt. */
+    public static <T> T callBlocking(BlockingCall<T> call) {
+        try {
+            return call.call();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new BackupException("INTERRUPTED", "The command was interrupted");
+        } catch (ExecutionException exception) {
+            Throwables.throwIfUnchecked(requireNonNull(exception.getCause()));
+            throw new IllegalStateException(exception);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.kopra.backup.task;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.CodedInputStream;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ExportGroup;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
+import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.client.CommitOutcome;
+import io.kopra.client.KopraClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+
+/** The requests of backups and restores, with one timeout and one bandwidth limit. Failures name their group. */
+public record GroupClient(KopraClient client, Duration timeout, RateLimiter byteLimiter) {
+    /** Returns whether the group has sent or received a message since it was created or its queues were restored. */
+    public static boolean usesQueues(KopraClient client, String groupId, Duration timeout) {
+        ReadRequest read =
+                createExport(ExportGroup.newBuilder().setOmitsContents(true)).build();
+        return parseChunk(callGroup(groupId, () -> client.executeRead(groupId, read, timeout)))
+                .getUsesQueues();
+    }
+
+    static ReadRequest.Builder createExport(ExportGroup.Builder query) {
+        return ReadRequest.newBuilder().addQueries(Query.newBuilder().setExportGroup(query));
+    }
+
+    static GroupChunk parseChunk(Response response) {
+        CodedInputStream input = response.getResults(0).getValue().newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return GroupChunk.parseFrom(input);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    void awaitBandwidth(int byteCount) {
+        byteLimiter.acquire(Math.max(1, byteCount));
+    }
+
+    Response executeRead(String groupId, ReadRequest.Builder read) {
+        return callGroup(
+                groupId,
+                () -> client.getAsyncClient()
+                        .executeRead(groupId, read.build(), timeout)
+                        .get());
+    }
+
+    CommitOutcome.Committed executeCommit(String groupId, CommitRequest.Builder commit) {
+        return callGroup(
+                groupId,
+                () -> client.getAsyncClient()
+                        .executeCommit(groupId, commit.build(), timeout)
+                        .get()
+                        .requireCommitted());
+    }
+
+    /** If the request is lost, the pin expires. */
+    void releasePin(String groupId, long pinId) {
+        ReadRequest release = ReadRequest.newBuilder()
+                .setConsistency(Consistency.PINNED)
+                .setPinId(pinId)
+                .setReleasesPin(true)
+                .build();
+        client.getAsyncClient()
+                .executeRead(groupId, release, timeout)
+                .exceptionally(_ -> Response.getDefaultInstance())
+                .join();
+    }
+
+    private static <T> T callGroup(String groupId, ConcurrentTasks.BlockingCall<T> call) {
+        try {
+            return ConcurrentTasks.callBlocking(call);
+        } catch (KopraException exception) {
+            throw new KopraException(
+                    exception.getCode(),
+                    "Group " + groupId + ": " + exception.getError().getMessage());
+        }
+    }
+}

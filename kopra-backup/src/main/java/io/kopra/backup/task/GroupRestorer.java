@@ -1,0 +1,102 @@
+package io.kopra.backup.task;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeliveryMark;
+import io.kopra.api.proto.ExportedMessage;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.GroupRestore;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.RestoreGroups;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.backup.repository.Repository;
+import io.kopra.client.CommitOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Commits the chunks of groups. A group answers each with the index that it expects next, so a repeat skips ahead. */
+public record GroupRestorer(GroupClient client, Repository repository, RestoreGroups settings) {
+    BackupTaskResult restoreGroup(GroupRestore group) {
+        GroupEntry entry = group.getEntry();
+        Map<String, ByteString> receiverMarks = group.getReceiverMarksList().stream()
+                .collect(Collectors.toMap(DeliveryMark::getGroupId, DeliveryMark::getSequence));
+        int chunkCount = Math.max(1, entry.getChunksCount());
+        long position = 0;
+        for (long index = 0; index < chunkCount; ) {
+            GroupChunk chunk = entry.getChunksCount() == 0
+                    ? GroupChunk.newBuilder().setStoredState(ByteString.EMPTY).build()
+                    : repository.readChunk(entry.getChunks((int) index));
+            client.awaitBandwidth(chunk.getSerializedSize());
+            if (index == 0) {
+                restorePlacement(entry.getGroupId(), chunk);
+            }
+            RestoreChunk.Builder request = createRequest(settings.getTemplate(), chunk, receiverMarks)
+                    .setChunkIndex(index)
+                    .setIsLast(index == chunkCount - 1);
+            CommitOutcome.Committed outcome = client.executeCommit(
+                    entry.getGroupId(), CommitRequest.newBuilder().setRestoreChunk(request));
+            index = Counters.decodeCounter(outcome.result());
+            position = outcome.position();
+        }
+        return BackupTaskResult.newBuilder()
+                .addGroups(
+                        GroupEntry.newBuilder().setGroupId(entry.getGroupId()).setClientPosition(position))
+                .build();
+    }
+
+    /** Returns {@code template} with the contents of {@code chunk}, less the messages that {@code receiverMarks} cover. */
+    public static RestoreChunk.Builder createRequest(
+            RestoreChunk template, GroupChunk chunk, Map<String, ByteString> receiverMarks) {
+        RestoreChunk.Builder request = template.toBuilder()
+                .addAllRows(chunk.getRowsList())
+                .addAllTransactionRows(chunk.getTransactionRowsList())
+                .setIsDeleted(chunk.getIsDeleted());
+        if (chunk.hasStoredState()) {
+            request.setStoredState(chunk.getStoredState());
+        }
+        if (template.getGeneration() == 0) {
+            return request;
+        }
+        for (ExportedMessage message : chunk.getMessagesList()) {
+            List<String> receiverGroupIds = message.getUndelivered().getReceiverGroupIdsList().stream()
+                    .filter(groupId -> isUnapplied(message.getSequence(), receiverMarks.get(groupId)))
+                    .toList();
+            if (!message.hasUndelivered()) {
+                request.addMessages(message);
+            } else if (!receiverGroupIds.isEmpty()) {
+                request.addMessagesBuilder()
+                        .mergeFrom(message)
+                        .getUndeliveredBuilder()
+                        .clearReceiverGroupIds()
+                        .addAllReceiverGroupIds(receiverGroupIds);
+            }
+        }
+        return request.setUsesQueues(chunk.getUsesQueues());
+    }
+
+    private static boolean isUnapplied(ByteString sequence, @Nullable ByteString receiverMark) {
+        return receiverMark == null || KeyRanges.compareKeys(receiverMark, sequence) < 0;
+    }
+
+    /** Does nothing if the cluster lacks one of the group's sites, or stores no rows there. */
+    private void restorePlacement(String groupId, GroupChunk chunk) {
+        List<String> fullSites = IntStream.range(0, settings.getSourceSiteNamesCount())
+                .filter(site -> (chunk.getFullSites() >> site & 1) != 0)
+                .mapToObj(settings::getSourceSiteNames)
+                .toList();
+        if (fullSites.size() > settings.getSiteCount() / 2
+                && settings.getPlacementSitesList().containsAll(fullSites)) {
+            SetPlacement.Builder placement = SetPlacement.newBuilder()
+                    .setHomeSite(settings.getSourceSiteNames(chunk.getHomeSite()))
+                    .addAllFullSites(fullSites);
+            client.executeCommit(groupId, CommitRequest.newBuilder().setSetPlacement(placement));
+        }
+    }
+}

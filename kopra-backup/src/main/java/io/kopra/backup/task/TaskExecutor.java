@@ -1,0 +1,148 @@
+package io.kopra.backup.task;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.kopra.api.KopraException;
+import io.kopra.api.RequestValidator;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.ChunkExtent;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.CopyGroups;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.Writes;
+import io.kopra.backup.repository.PackWriter;
+import io.kopra.backup.repository.Repository;
+import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.client.KopraClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/** Executes the backup tasks of one process, within one budget of memory and bandwidth. Thread-safe. */
+public final class TaskExecutor {
+    /** A small group takes one permit, so this many hide a round trip between sites. */
+    private static final int PERMIT_COUNT = 256;
+
+    private static final int BYTES_PER_PERMIT = 128 << 10;
+    private static final int MAX_PERMITS_PER_GROUP = 16;
+
+    private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
+    private final RateLimiter byteLimiter = RateLimiter.create(Double.POSITIVE_INFINITY);
+    private final int permitsPerCopy;
+
+    /** The size of a group is unknown before it is copied, so each copy may hold a few MiB. */
+    public TaskExecutor(int maxConcurrentCopies) {
+        permitsPerCopy = PERMIT_COUNT / maxConcurrentCopies;
+    }
+
+    /** Blocks until {@code task} is done. Verifying needs no client, and releasing no repository. */
+    public BackupTaskResult executeTask(
+            BackupTask task, Supplier<Repository> repositorySource, Supplier<KopraClient> clientSource) {
+        double rate =
+                task.getMaxBytesPerSecond() <= 0 ? Double.POSITIVE_INFINITY : (double) task.getMaxBytesPerSecond();
+        if (rate != byteLimiter.getRate()) {
+            byteLimiter.setRate(rate);
+        }
+        if (task.hasVerify()) {
+            return processGroups(
+                    task.getVerify().getGroupsList(),
+                    TaskExecutor::countPermits,
+                    entry -> verifyGroup(repositorySource.get(), entry));
+        }
+        GroupClient client =
+                new GroupClient(clientSource.get(), Duration.ofMillis(task.getRequestTimeoutMillis()), byteLimiter);
+        return switch (task.getKindCase()) {
+            case COPY -> copyGroups(task.getCopy(), client, repositorySource.get());
+            case RESTORE ->
+                processGroups(
+                        task.getRestore().getGroupsList(),
+                        group -> countPermits(group.getEntry()),
+                        new GroupRestorer(client, repositorySource.get(), task.getRestore())::restoreGroup);
+            case RELEASE ->
+                processGroups(task.getRelease().getGroupsList(), _ -> 1, entry -> releaseGroup(client, entry));
+            case VERIFY, KIND_NOT_SET -> throw new IllegalArgumentException("The backup task has no kind");
+        };
+    }
+
+    private BackupTaskResult copyGroups(CopyGroups copy, GroupClient client, Repository repository) {
+        GroupCopier copier = new GroupCopier(client, copy.getCutEpoch(), new PackWriter(repository));
+        BackupTaskResult result = processGroups(
+                copy.getGroupsList(),
+                _ -> permitsPerCopy,
+                listed -> BackupTaskResult.newBuilder()
+                        .addAllGroups(
+                                Stream.ofNullable(copier.copyGroup(listed)).toList())
+                        .build());
+        copier.packs().flushPack();
+        return result;
+    }
+
+    /** Checks all that a restore relies on. */
+    private BackupTaskResult verifyGroup(Repository repository, GroupEntry entry) {
+        RestoreChunk template = RestoreChunk.newBuilder().setGeneration(1).build();
+        long rowCount = 0;
+        try {
+            validateGroupId(entry.getGroupId());
+            for (ChunkExtent extent : entry.getChunksList()) {
+                GroupChunk chunk = repository.readChunk(extent);
+                byteLimiter.acquire(Math.max(1, chunk.getSerializedSize()));
+                RequestValidator.validateRestoreChunk(
+                        GroupRestorer.createRequest(template, chunk, Map.of()).build());
+                rowCount += chunk.getRowsCount();
+            }
+        } catch (KopraException exception) {
+            throw BackupException.createDamageException(
+                    repository.store(),
+                    "group %s is invalid: %s".formatted(entry.getGroupId(), exception.getMessage()));
+        }
+        if (rowCount != entry.getRowCount()) {
+            throw BackupException.createDamageException(
+                    repository.store(),
+                    "group %s has %d rows, not %d".formatted(entry.getGroupId(), rowCount, entry.getRowCount()));
+        }
+        return BackupTaskResult.getDefaultInstance();
+    }
+
+    /** Throws {@link KopraException} unless a backup may hold the group. */
+    public static void validateGroupId(String groupId) {
+        RequestValidator.validateGroupId(groupId);
+        if (groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
+            throw new KopraException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX));
+        }
+    }
+
+    /** Any entry deletes the before-images of an ended backup, and a resend appends one although it writes nothing. */
+    private static BackupTaskResult releaseGroup(GroupClient client, GroupEntry entry) {
+        client.executeCommit(
+                entry.getGroupId(),
+                CommitRequest.newBuilder().setIsResend(true).setWrites(Writes.getDefaultInstance()));
+        return BackupTaskResult.getDefaultInstance();
+    }
+
+    private <T> BackupTaskResult processGroups(
+            List<T> groups, ToIntFunction<T> countPermits, Function<T, BackupTaskResult> action) {
+        BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
+        ConcurrentTasks.mapItems(groups, PERMIT_COUNT, group -> {
+                    int permitCount = countPermits.applyAsInt(group);
+                    return ConcurrentTasks.callWithPermits(permits, permitCount, () -> action.apply(group));
+                })
+                .forEach(result::mergeFrom);
+        return result.build();
+    }
+
+    private static int countPermits(GroupEntry entry) {
+        return Math.clamp(entry.getSizeBytes() / BYTES_PER_PERMIT, 1, MAX_PERMITS_PER_GROUP);
+    }
+}

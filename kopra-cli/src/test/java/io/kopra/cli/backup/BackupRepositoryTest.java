@@ -1,0 +1,183 @@
+package io.kopra.cli.backup;
+
+import static io.kopra.cli.backup.BackupRestoreTest.isOutboxEmpty;
+import static io.kopra.cli.backup.BackupRestoreTest.readCount;
+import static io.kopra.cli.backup.BackupRestoreTest.waitUntil;
+import static io.kopra.cli.backup.GatedIncrement.COUNT_KEY;
+import static io.kopra.cli.backup.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.client.KopraClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class BackupRepositoryTest {
+    private static final List<String> ACCOUNTS =
+            IntStream.range(0, 100).mapToObj(index -> "account" + index).toList();
+
+    @TempDir
+    private Path directory;
+
+    private TestCluster cluster;
+    private KopraClient client;
+    private Path root;
+    private String repository;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new TestCluster(directory, "original");
+        client = cluster.getClient();
+        root = directory.resolve("repository");
+        repository = "--repository=" + root;
+        ConcurrentTasks.runForEach(ACCOUNTS, 50, account -> addToCount(account, 0));
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void backupDuringTransfersConservesTheSumInEitherCluster() throws Exception {
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        AtomicInteger transferCount = new AtomicInteger();
+        CompletableFuture<Void> transfers = CompletableFuture.runAsync(() -> ConcurrentTasks.runForEach(
+                IntStream.range(0, 16).mapToObj(Random::new).toList(), 16, random -> {
+                    for (; isRunning.get(); transferCount.incrementAndGet()) {
+                        transferAmount(random);
+                    }
+                }));
+        waitUntil(() -> transferCount.get() > 200);
+        cluster.runBackupCommand(0, "create", repository);
+        cluster.runBackupCommand(0, "restore", repository, "--all");
+        isRunning.set(false);
+        transfers.join();
+        assertThat(readFinalSum(client)).isZero();
+
+        try (TestCluster newCluster = new TestCluster(directory, "new")) {
+            for (TestCluster target : List.of(cluster, newCluster, newCluster)) {
+                target.runBackupCommand(0, "restore", repository, "--all");
+                assertThat(readFinalSum(target.getClient())).isZero();
+                assertThat(ACCOUNTS).anyMatch(account -> readCount(target.getClient(), account) != 0);
+            }
+        }
+    }
+
+    @Test
+    void incrementalBackupWritesOnlyChangesAndOutlivesItsBase() throws IOException {
+        JsonObject first = cluster.runBackupCommand(0, "create", repository);
+        addToCount("account1", 5);
+        JsonObject second = cluster.runBackupCommand(0, "create", repository);
+        assertThat(second.get("group_count").getAsLong()).isEqualTo(ACCOUNTS.size());
+        assertThat(second.get("written_bytes").getAsLong())
+                .isBetween(1L, first.get("written_bytes").getAsLong() / 50);
+
+        cluster.runBackupCommand(0, "restore", repository, "--group=account1", formatIdOption(first));
+        assertThat(readCount(client, "account1")).isZero();
+        cluster.runOffline(0, "delete", repository, formatIdOption(first));
+        cluster.runBackupCommand(0, "restore", repository, "--all");
+        assertThat(readCount(client, "account1")).isEqualTo(5);
+
+        cluster.runOffline(0, "delete", repository, formatIdOption(second));
+        assertThat(listFiles(root)).isEmpty();
+    }
+
+    @Test
+    void failedBackupResumesAtItsCut() throws IOException {
+        Path blockingFile = Files.createFile(Files.createDirectory(root).resolve("packs"));
+        assertThat(cluster.runBackupCommand(1, "create", repository).toString()).contains("IO_ERROR");
+        assertThat(cluster.runOffline(0, "list", repository).toString()).contains("\"is_finished\":false");
+        String otherFile = directory.resolve("other").toString();
+        assertThat(cluster.runBackupCommand(1, "create", otherFile).toString()).contains("kopra backup cancel");
+        addToCount("account1", 5);
+        Files.delete(blockingFile);
+
+        cluster.runBackupCommand(0, "create", repository);
+        cluster.runBackupCommand(0, "restore", repository, "--group=account1");
+
+        assertThat(readCount(client, "account1")).isZero();
+        assertThat(cluster.runBackupCommand(0, "cancel").get("cancelled_backup").getAsBoolean())
+                .isFalse();
+    }
+
+    @Test
+    void damagedOrMissingObjectStopsARestoreBeforeItWrites() throws IOException {
+        cluster.runBackupCommand(0, "create", repository);
+        addToCount("account1", 5);
+        for (String directoryName : List.of("packs", "indexes")) {
+            Path file = listFiles(root.resolve(directoryName)).getFirst();
+            byte[] original = Files.readAllBytes(file);
+            byte[] damaged = original.clone();
+            damaged[damaged.length / 2] ^= 1;
+            Files.write(file, damaged);
+            assertThat(cluster.runBackupCommand(1, "restore", repository, "--all")
+                            .toString())
+                    .contains("INVALID_BACKUP");
+            Files.delete(file);
+            assertThat(cluster.runOffline(1, "verify", repository).toString()).contains("INVALID_BACKUP");
+            Files.write(file, original);
+        }
+        assertThat(readCount(client, "account1")).isEqualTo(5);
+    }
+
+    private void addToCount(String groupId, long delta) {
+        client.commitConditionalWrite(
+                        groupId,
+                        new ConditionalWriteBuilder().addLong(COUNT_KEY, delta).build(),
+                        TIMEOUT)
+                .requireCommitted();
+    }
+
+    private void transferAmount(Random random) {
+        long amount = random.nextLong(1, 1L << 40);
+        QueueMessage credit = QueueMessage.newBuilder()
+                .addReceiverGroupIds(ACCOUNTS.get(random.nextInt(ACCOUNTS.size())))
+                .setConditionalWrite(
+                        new ConditionalWriteBuilder().addLong(COUNT_KEY, amount).build())
+                .build();
+        ConditionalWrite debit = new ConditionalWriteBuilder()
+                .addLong(COUNT_KEY, -amount)
+                .enqueueMessage(credit)
+                .build();
+        client.commitConditionalWrite(ACCOUNTS.get(random.nextInt(ACCOUNTS.size())), debit, TIMEOUT)
+                .requireCommitted();
+    }
+
+    private static long readFinalSum(KopraClient client) throws InterruptedException {
+        for (String account : ACCOUNTS) {
+            waitUntil(() -> isOutboxEmpty(client, account));
+        }
+        return ACCOUNTS.stream()
+                .mapToLong(account -> readCount(client, account))
+                .sum();
+    }
+
+    private static String formatIdOption(JsonObject summary) {
+        return "--backup=" + summary.get("backup_id").getAsString();
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(Files::isRegularFile).toList();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.kopra.core;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.ListedGroup;
+import io.kopra.api.proto.ShardRange;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Lists the groups that have an entry and are in a shard of this node, from their stored headers. */
+record GroupListing(NodeContext context) {
+    private static final int MAX_LISTED_GROUPS = 10_000;
+
+    void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
+        if (request.hasShards() && !isVoting(request.getShards())) {
+            throw new KopraException(
+                    ErrorCode.UNAVAILABLE,
+                    "The node does not vote in shards %d to %d with shard map version %d"
+                            .formatted(
+                                    request.getShards().getFirstShard(),
+                                    request.getShards().getEndShard() - 1,
+                                    request.getShards().getMinShardMapVersion()));
+        }
+        Runnable readPage = () -> context.runtime()
+                .queryStore(snapshot -> readPage(snapshot, request), page -> onPage.accept(finishPage(request, page)));
+        if (request.getPageToken().isEmpty()) {
+            context.replicas().storeAllReplicas(readPage);
+        } else {
+            readPage.run();
+        }
+    }
+
+    private boolean isVoting(ShardRange shards) {
+        Topology topology = context.topology();
+        return topology.getShardMap().getVersion() >= shards.getMinShardMapVersion()
+                && shards.getFirstShard() >= 0
+                && shards.getFirstShard() < shards.getEndShard()
+                && shards.getEndShard() <= topology.getShardMap().getShardsCount()
+                && IntStream.range(shards.getFirstShard(), shards.getEndShard())
+                        .allMatch(shard -> topology.findVotersIfVoting(shard) != null);
+    }
+
+    private ListGroupsResponse finishPage(ListGroupsRequest request, ListGroupsResponse page) {
+        if (request.hasShards()) {
+            // A shard that has moved away during the read may be partly deleted. The request for the next page fails.
+            return isVoting(request.getShards())
+                    ? page
+                    : ListGroupsResponse.newBuilder()
+                            .setNextPageToken(findStartKey(request))
+                            .build();
+        }
+        Topology topology = context.topology();
+        List<String> groupIds = page.getGroupsList().stream()
+                .map(ListedGroup::getGroupId)
+                .filter(groupId -> topology.findVoters(topology.computeShard(groupId)) != null)
+                .toList();
+        return page.toBuilder().clearGroups().addAllGroupIds(groupIds).build();
+    }
+
+    private static ByteString findStartKey(ListGroupsRequest request) {
+        return request.getPageToken().isEmpty()
+                ? StoreKeys.createShardKey(request.getShards().getFirstShard())
+                : request.getPageToken();
+    }
+
+    /** Examines up to the request's limit of stored headers, and returns the selected ones as {@code groups}. Blocks. */
+    static ListGroupsResponse readPage(StoreSnapshot snapshot, ListGroupsRequest request) {
+        int limit = request.getLimit() <= 0 ? MAX_LISTED_GROUPS : Math.min(request.getLimit(), MAX_LISTED_GROUPS);
+        AtomicInteger headerCount = new AtomicInteger();
+        ByteString endKey = request.hasShards()
+                ? StoreKeys.createShardKey(request.getShards().getEndShard())
+                : StoreKeys.GROUP_END;
+        ListGroupsResponse.Builder page = ListGroupsResponse.newBuilder();
+        snapshot.scanRange(Table.HEADERS, findStartKey(request), endKey, false, (key, value) -> {
+            if (headerCount.getAndIncrement() == limit) {
+                page.setNextPageToken(key);
+                return false;
+            }
+            GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
+            GroupState state = header.getState();
+            boolean isSelected = request.getRequiresDeadLetters()
+                    ? state.getDeadLetterCount() > 0
+                    : request.getIncludesDeleted() || !state.getIsDeleted();
+            if (header.getLastPosition() > 0
+                    && isSelected
+                    && (!request.getOnlyWithBeforeImages() || state.getCut().getHasSavedRows())) {
+                page.addGroupsBuilder()
+                        .setGroupId(StoreKeys.parseGroupId(key))
+                        .setLastPosition(header.getLastPosition())
+                        .setCommitPosition(header.getCommitPosition())
+                        .setHomeSite(state.getPlacement().getHomeSite());
+            }
+            return true;
+        });
+        return page.build();
+    }
+}

@@ -1,0 +1,108 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.BackupChange;
+import io.kopra.api.proto.BackupState;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ShardMap;
+
+/** Starts and ends backups and cluster restores in the shard map, and ends a backup whose command has stopped. */
+final class BackupChanges {
+    private BackupState observedState = BackupState.getDefaultInstance();
+    private long observedNanos;
+
+    /**
+     * Returns the map after {@code change}, which is {@code shardMap} itself if that already reflects it.
+     *
+     * @throws KopraException with {@code INVALID_REQUEST} and the reason, if the change is refused
+     */
+    static ShardMap applyChange(ShardMap shardMap, BackupChange change) {
+        BackupState state = shardMap.getBackup();
+        long version = shardMap.getVersion() + 1;
+        boolean ownsCut = state.getCutEpoch() != 0 && state.getCutRunId() == change.getRunId();
+        boolean ownsRestore = state.getGeneration() != 0 && state.getRestoreRunId() == change.getRunId();
+        BackupState.Builder next = state.toBuilder();
+        switch (change.getKind()) {
+            case START_CUT -> {
+                requireTrue(
+                        !state.getIsRestoring(),
+                        "A restore of the cluster is unfinished; finish it, or run `kopra backup cancel`");
+                requireTrue(
+                        ownsCut || state.getCutEpoch() == 0,
+                        "Another backup is running; if its command has stopped, run `kopra backup cancel`");
+                if (!ownsCut) {
+                    countStart(next, change).setCutEpoch(version).setCutRunId(change.getRunId());
+                }
+            }
+            case RENEW_CUT -> {
+                if (ownsCut) {
+                    next.setCutRenewalCount(state.getCutRenewalCount() + 1);
+                }
+            }
+            case END_CUT -> {
+                if (ownsCut) {
+                    clearCut(next);
+                }
+            }
+            case START_RESTORE -> {
+                if (!ownsRestore) {
+                    clearCut(countStart(next, change))
+                            .setGeneration(version)
+                            .setRestoreRunId(change.getRunId())
+                            .setIsRestoring(true);
+                }
+            }
+            case FINISH_RESTORE -> {
+                requireTrue(ownsRestore, "The restore was cancelled, or another restore has replaced it");
+                next.setIsRestoring(false);
+            }
+            case CANCEL -> {
+                clearCut(next);
+                if (state.getIsRestoring()) {
+                    next.setIsRestoring(false).clearRestoreRunId();
+                }
+            }
+            case READ -> {}
+            case UNRECOGNIZED -> requireTrue(false, "Unknown kind of backup change: " + change.getKindValue());
+        }
+        return next.build().equals(state)
+                ? shardMap
+                : shardMap.toBuilder().setVersion(version).setBackup(next).build();
+    }
+
+    /** Returns the map without its cut if this instance has seen no renewal for {@link Limits#BACKUP_CUT_TIMEOUT}. */
+    ShardMap endExpiredCut(ShardMap shardMap, long nowNanos) {
+        BackupState state = shardMap.getBackup();
+        if (!state.equals(observedState)) {
+            observedState = state;
+            observedNanos = nowNanos;
+        }
+        if (state.getCutEpoch() == 0 || nowNanos - observedNanos < Limits.BACKUP_CUT_TIMEOUT.toNanos()) {
+            return shardMap;
+        }
+        return applyChange(
+                shardMap,
+                BackupChange.newBuilder()
+                        .setKind(BackupChange.Kind.END_CUT)
+                        .setRunId(state.getCutRunId())
+                        .build());
+    }
+
+    private static BackupState.Builder countStart(BackupState.Builder state, BackupChange change) {
+        requireTrue(
+                change.getObservedState().getStartCount() == state.getStartCount(),
+                "Another backup or restore has started meanwhile");
+        return state.setStartCount(state.getStartCount() + 1);
+    }
+
+    private static BackupState.Builder clearCut(BackupState.Builder state) {
+        return state.clearCutEpoch().clearCutRunId().clearCutRenewalCount();
+    }
+
+    private static void requireTrue(boolean isAllowed, String refusal) {
+        if (!isAllowed) {
+            throw new KopraException(ErrorCode.INVALID_REQUEST, refusal);
+        }
+    }
+}

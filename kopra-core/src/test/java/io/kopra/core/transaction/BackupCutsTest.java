@@ -1,0 +1,177 @@
+package io.kopra.core.transaction;
+
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createCommit;
+import static io.kopra.core.transaction.TestCalls.createGroupDelete;
+import static io.kopra.core.transaction.TestCalls.createPut;
+import static io.kopra.core.transaction.TestCalls.createRestoreChunk;
+import static io.kopra.core.transaction.TestCalls.createSend;
+import static io.kopra.core.transaction.TestCalls.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.BackupState;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ExportGroup;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ProcedureCall;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Writes;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.proto.OutboxCleanup;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BackupCutsTest {
+    private static final String LARGE_VALUE = "v".repeat(300 << 10);
+
+    private final TestGroup group = new TestGroup();
+    private final Random random = new Random(1);
+
+    @Test
+    void exportOfACutIgnoresEveryLaterWrite() {
+        for (long epoch = 1; epoch <= 30; epoch++) {
+            GroupChunk expected = exportGroup(0);
+            setCutEpoch(epoch);
+            for (int count = 0; count < 20; count++) {
+                group.submitCall(drawCall());
+                assertThat(exportGroup(epoch).equals(expected))
+                        .as("epoch %d, write %d", epoch, count)
+                        .isTrue();
+            }
+            if (random.nextBoolean()) {
+                setCutEpoch(0);
+                group.submitCall(createCall(createPut("after", "")));
+                assertThat(group.state.hasCut()).isFalse();
+                assertThat(group.listStoredRows(RowSpace.BEFORE_IMAGES)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void deleteOfALargeGroupSavesItsRowsInBoundedEntries() {
+        IntStream.range(0, 60).forEach(index -> group.submitCall(createCall(createPut("key" + index, LARGE_VALUE))));
+        GroupChunk expected = exportGroup(0);
+        setCutEpoch(7);
+
+        Call delete = createCall(createGroupDelete());
+        int refusalCount = 0;
+        while (group.submitCall(delete).getError().getCode() == ErrorCode.UNAVAILABLE) {
+            assertThat(exportGroup(0).getRowsCount()).isEqualTo(60);
+            assertThat(++refusalCount).isLessThan(5);
+        }
+
+        assertThat(refusalCount).isEqualTo(4);
+        assertThat(group.listUserRows()).isEmpty();
+        assertThat(exportGroup(7).equals(expected)).isTrue();
+        assertThat(group.log.stream().mapToInt(Effects::getSerializedSize).max().orElseThrow())
+                .isLessThan(BackupCuts.MAX_SAVED_BYTES_PER_ENTRY + Limits.MAX_VALUE_BYTES);
+    }
+
+    @Test
+    void groupCreatedAfterTheCutIsEmptyInItAndSavesNothing() {
+        setCutEpoch(7);
+        group.submitCall(createCall(createPut("key", "value")));
+
+        assertThat(exportGroup(7).getRowsList()).isEmpty();
+        assertThat(group.listStoredRows(RowSpace.BEFORE_IMAGES)).isEmpty();
+    }
+
+    @Test
+    void stateIsUntouchedWithoutABackup() {
+        group.submitCall(createCall(createPut("key", "value")));
+
+        assertThat(BackupCuts.adoptBackupState(group.state, 1, BackupState.getDefaultInstance()))
+                .isSameAs(group.state);
+    }
+
+    @Test
+    void nodeExportsOnlyTheRunningCut() {
+        ShardMap shardMap = ShardMap.newBuilder()
+                .setVersion(9)
+                .setBackup(BackupState.newBuilder().setCutEpoch(7))
+                .build();
+
+        assertThat(GroupExport.checkCutEpoch(createRead(7), shardMap)).isNull();
+        assertThat(GroupExport.checkCutEpoch(createRead(5), shardMap).getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+        assertThat(GroupExport.checkCutEpoch(createRead(10), shardMap).getCode())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    private static ReadRequest createRead(long cutEpoch) {
+        return ReadRequest.newBuilder()
+                .addQueries(Query.newBuilder()
+                        .setExportGroup(ExportGroup.newBuilder().setCutEpoch(cutEpoch)))
+                .build();
+    }
+
+    private Call drawCall() {
+        String key = "key" + random.nextInt(10, 40);
+        return switch (random.nextInt(30)) {
+            case 0 -> createCall(createGroupDelete());
+            case 1 -> createCall(createRestoreChunk(random.nextLong(), 0, key, random.nextBoolean()));
+            case 2, 3 ->
+                createWrite(Mutations.createDeleteRange(KeyRanges.createPrefixRange(encodeText(key.substring(0, 4)))));
+            case 4, 5, 6 -> createWrite(Mutations.createDelete(encodeText(key)));
+            case 7, 8, 9 -> createCall(createSend(key, List.of("tenant/a", "tenant/b")));
+            case 10, 11, 12, 13 -> createCleanup();
+            case 14, 15, 16 -> createDelivery();
+            default -> createCall(createPut(key, List.of("", key, LARGE_VALUE).get(random.nextInt(3))));
+        };
+    }
+
+    private static Call createWrite(Mutation mutation) {
+        return createCall(createCommit().setWrites(Writes.newBuilder().addMutations(mutation)));
+    }
+
+    private Call createCleanup() {
+        Call.Builder call = Call.newBuilder().setOutboxCleanup(OutboxCleanup.getDefaultInstance());
+        group.listStoredRows(RowSpace.OUTBOX_DELIVERIES).stream()
+                .filter(_ -> random.nextBoolean())
+                .map(row -> RowSpace.decodeKey(row.getKey()))
+                .forEach(key -> call.addDeliveryReceiptsBuilder()
+                        .setReceiverGroupId(OutboxKeys.decodeReceiver(key))
+                        .setSequence(OutboxKeys.decodeSequence(key)));
+        return call.build();
+    }
+
+    /** The procedure is not installed, so the message raises a mark and becomes a dead letter. */
+    private Call createDelivery() {
+        Call.Builder call = Call.newBuilder().setRequest(Request.newBuilder().setGroupId(TestCalls.GROUP_ID));
+        call.getDeliveryBuilder()
+                .setSenderGroupId("sender" + random.nextInt(3))
+                .setSequence(MessageSequence.newBuilder().setPosition(group.getPosition() + 1))
+                .setMessage(QueueMessage.newBuilder()
+                        .setProcedureCall(ProcedureCall.newBuilder().setName("absent")));
+        return call.build();
+    }
+
+    private void setCutEpoch(long epoch) {
+        group.state = BackupCuts.adoptBackupState(
+                group.state,
+                group.getPosition(),
+                BackupState.newBuilder().setCutEpoch(epoch).build());
+    }
+
+    private GroupChunk exportGroup(long cutEpoch) {
+        GroupChunk.Builder merged = GroupChunk.newBuilder();
+        ExportGroup.Builder query = ExportGroup.newBuilder().setCutEpoch(cutEpoch);
+        do {
+            GroupChunk chunk = GroupExport.exportChunk(query.build(), group.state, group);
+            merged.mergeFrom(chunk);
+            query.setPageToken(chunk.getNextPageToken());
+        } while (!query.getPageToken().isEmpty());
+        return merged.clearNextPageToken().clearCutPosition().build();
+    }
+}

@@ -27,6 +27,7 @@ final class ResultEraser {
         entry.getState()
                 .setLastDeletion(LastDeletion.newBuilder()
                         .setPosition(entry.getPosition())
+                        .setLogPosition(entry.getContext().logPosition() + 1)
                         .setNextRecordKey(RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY)));
         continueErasure(entry);
     }

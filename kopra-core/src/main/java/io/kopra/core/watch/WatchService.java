@@ -68,7 +68,6 @@ public final class WatchService {
         WatchRequest request = call.getRequest().getWatch();
         long afterPosition = request.getAfterPosition();
         long position = context.getClientPosition(replica);
-        long deletionPosition = replica.getState().getLastDeletion().getPosition();
         if (afterPosition > position) {
             call.sendError(
                     ErrorCode.POSITION_TOO_OLD,
@@ -76,6 +75,7 @@ public final class WatchService {
             return;
         }
         long offset = context.getPositionOffset(replica);
+        long deletionPosition = offset + replica.getState().getLastDeletion().getLogPosition();
         if (!request.getIsPositionsOnly() && Math.max(afterPosition, offset) + 1 < deletionPosition) {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
             return;

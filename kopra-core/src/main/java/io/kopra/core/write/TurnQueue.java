@@ -24,7 +24,8 @@ final class TurnQueue {
     /** A turn allows for a refusal, a few sequential reads and a commit. */
     private static final int TURN_ROUND_TRIPS = 5;
 
-    record Waiter(PendingCall call, Response refusal) {}
+    /** {@code refusal} is valid once {@code logPosition} has committed. */
+    record Waiter(PendingCall call, Response refusal, long logPosition) {}
 
     private final NodeContext context;
     private final List<Waiter> waiters = new ArrayList<>();
@@ -42,14 +43,14 @@ final class TurnQueue {
     }
 
     /** Returns false if too many transactions of the call's site wait already. */
-    boolean tryAddWaiter(PendingCall call, Response refusal) {
+    boolean tryAddWaiter(PendingCall call, Response refusal, long logPosition) {
         waiters.removeIf(waiter -> waiter.call().isDone());
         int site = call.getOrigin().site();
         return waiters.stream()
                                 .filter(waiter -> waiter.call().getOrigin().site() == site)
                                 .count()
                         < MAX_WAITERS_PER_SITE
-                && waiters.add(new Waiter(call, refusal));
+                && waiters.add(new Waiter(call, refusal, logPosition));
     }
 
     List<Waiter> getWaiters() {
@@ -119,7 +120,7 @@ final class TurnQueue {
             PendingCall.Origin origin = waiter.call().getOrigin();
             long neededNanos = computeTurnNanos(voters, origin.site()) / 2;
             if (origin.deadlineNanos() - context.getNowNanos() < neededNanos
-                    && waiter.refusal().getPosition() <= context.getClientPosition(replica)) {
+                    && waiter.logPosition() <= replica.getCommitPosition()) {
                 waiter.call().sendResponse(waiter.refusal());
             }
         }

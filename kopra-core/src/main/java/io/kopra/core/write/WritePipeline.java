@@ -347,7 +347,7 @@ public final class WritePipeline {
             if (response.getError().getCode() == ErrorCode.STALE_POSITION) {
                 conflictSampler.countRequest(replica.getGroupId());
             }
-            if (entry != null || !tryAwaitTurn(queue, call, response)) {
+            if (entry != null || !tryAwaitTurn(queue, call, response, position)) {
                 queue.replies.add(new WriteQueue.Reply(call, response, position, entry != null));
             }
         }
@@ -358,7 +358,7 @@ public final class WritePipeline {
         }
     }
 
-    private boolean tryAwaitTurn(WriteQueue queue, PendingCall call, Response response) {
+    private boolean tryAwaitTurn(WriteQueue queue, PendingCall call, Response response, long logPosition) {
         CommitRequest commit = call.getRequest().getCommit();
         if (!commit.getRequestsTurn()
                 || response.getError().getCode() != ErrorCode.STALE_POSITION
@@ -368,7 +368,7 @@ public final class WritePipeline {
         if (queue.turns == null) {
             queue.turns = new TurnQueue(context);
         }
-        return queue.turns.tryAddWaiter(call, response);
+        return queue.turns.tryAddWaiter(call, response, logPosition);
     }
 
     private void sendReplies(Replica replica, VoterSet voters, WriteQueue queue) {

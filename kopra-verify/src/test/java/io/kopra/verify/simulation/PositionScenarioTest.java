@@ -22,6 +22,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.workload.Ledger;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,16 +113,55 @@ class PositionScenarioTest {
     @Test
     void watchDoesNotReturnTheChangesBeforeADeletion() {
         long position = script.commitWrite(A);
+        deleteGroup();
+
+        assertThat(submitWatch(A, position - 1).awaitResponse().getError().getCode())
+                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
+        assertThat(submitWatch(A, position).awaitResponse().getChangesCount()).isEqualTo(1);
+    }
+
+    @Test
+    void replicaThatLearnsOfADeletionAfterAJumpHidesTheChangesBeforeIt() {
+        Runnable heal = script.dropMessages(
+                sent -> sent.receiverSite() == C && sent.message().getGroupId().equals(GROUP_ID));
+        script.commitWrite(A);
+        deleteGroup();
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runFor(LEASE_NANOS / 4);
+        heal.run();
+        script.runFor(3 * LEASE_NANOS);
+
+        assertThat(submitWatch(C, Positions.MIN_JUMP + 1)
+                        .awaitResponse()
+                        .getError()
+                        .getMessage())
+                .contains("deleted");
+    }
+
+    @Test
+    void jumpDoesNotReleaseARefusalThatNamesAnUncommittedPosition() {
+        script.dropMessages(
+                sent -> sent.senderSite() == A && sent.message().getGroupId().equals(GROUP_ID));
+        script.submit(A, script.createWrite(GROUP_ID));
+        Request.Builder staleCommit = createCommit(1).toBuilder();
+        staleCommit.getCommitBuilder().setRequestsTurn(true);
+        List<Response> responses = new ArrayList<>();
+        script.testbed.client().submitCopy(script.getMachine(B), staleCommit.build(), LEASE_NANOS, responses::add);
+        script.runFor(LEASE_NANOS / 4);
+
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runUntil(() -> !responses.isEmpty());
+
+        assertThat(responses.getFirst().getError().getCode()).isNotEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    private void deleteGroup() {
         CommitRequest.Builder deletion = script.testbed
                 .client()
                 .createCommit(script.testbed.registry().allocateId())
                 .setDeleteGroup(DeleteGroup.getDefaultInstance());
         script.awaitSuccesses(List.of(script.execute(
                 A, script.createRequest(GROUP_ID).setCommit(deletion).build())));
-
-        assertThat(submitWatch(A, position - 1).awaitResponse().getError().getCode())
-                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
-        assertThat(submitWatch(A, position).awaitResponse().getChangesCount()).isEqualTo(1);
     }
 
     private Request createCommit(long basePosition) {

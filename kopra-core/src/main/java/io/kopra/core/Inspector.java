@@ -40,6 +40,7 @@ final class Inspector {
                 .setMemberId(topology.getMemberId())
                 .setIncarnation(context.incarnation())
                 .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
+                .setUnreadChangeCount(roles.backlog.countUnprocessedChanges())
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         context.runtime().environment().clock().getWallMillis()))

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
  *
  * @param state {@code running}, {@code starting}, {@code empty} or {@code unreachable}
  * @param isVoting it runs as the member that the shard map names, can write to its disk, and reaches a majority
+ * @param unreadChangeCount the part of {@code laggingGroupCount} that counts changes, several for each group
  * @param problems why it is not fully replicated; empty if it is
  */
 public record NodeSummary(
@@ -34,6 +35,7 @@ public record NodeSummary(
         int incarnation,
         int shardCount,
         long laggingGroupCount,
+        long unreadChangeCount,
         long outboxGroupCount,
         long oldestMessageAgeMs,
         double cpuSeconds,
@@ -79,6 +81,7 @@ public record NodeSummary(
                 status.getIncarnation(),
                 status.getShardCount(),
                 status.getLaggingGroupCount(),
+                status.getUnreadChangeCount(),
                 status.getOutboxGroupCount(),
                 status.getOldestMessageAgeMillis(),
                 status.getCpuTimeNanos() / 1e9,
@@ -122,7 +125,10 @@ public record NodeSummary(
             problems.add("copying %d shards".formatted(status.getJoiningShardCount()));
         }
         if (status.getLaggingGroupCount() > 0) {
-            problems.add("%d groups lag".formatted(status.getLaggingGroupCount()));
+            problems.add("%d groups lag, %d changes unread"
+                    .formatted(
+                            status.getLaggingGroupCount() - status.getUnreadChangeCount(),
+                            status.getUnreadChangeCount()));
         }
         status.getDivergencesList().stream()
                 .filter(divergence -> divergence.getRepairedSitesCount() == 0)

@@ -199,7 +199,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
         }
         Router.Route route = router.findRoute(operation.getRequest().getGroupId());
         if (!route.localEndpoints().isEmpty()
-                && sendIfUsable(route.localEndpoints().get(0), operation)) {
+                && (divertIfWarmingUp(route, operation)
+                        || sendIfUsable(route.localEndpoints().get(0), operation))) {
             return;
         }
         // Connecting to all at once measures their distance, finds the dead ones in parallel, and notices a recovery.
@@ -224,6 +225,17 @@ final class Dispatcher implements NodeEndpoint.Listener {
         } else {
             delayOperation(operation);
         }
+    }
+
+    private boolean divertIfWarmingUp(Router.Route route, Operation operation) {
+        if (route.localEndpoints().get(0).isAtSlowStartLimit()) {
+            for (NodeEndpoint endpoint : route.sortByPreference()) {
+                if (endpoint.canTakeDivertedRequest() && sendIfUsable(endpoint, operation)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {

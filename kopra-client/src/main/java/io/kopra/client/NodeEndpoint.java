@@ -37,6 +37,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private final FlushScheduler flushScheduler;
     private final LongSupplier flushIntervalNanos;
     private final Listener listener;
+    private final SlowStart slowStart = new SlowStart();
     private @Nullable BatchStream mainStream;
     private @Nullable BatchStream bulkStream;
     private @Nullable String suspicionCause;
@@ -73,6 +74,16 @@ final class NodeEndpoint implements BatchStream.Listener {
         return roundTripNanos;
     }
 
+    /** Returns whether the node has just returned, and has as many requests as {@link SlowStart} allows. */
+    boolean isAtSlowStartLimit() {
+        return slowStart.isAtLimit(lastAnswerNanos);
+    }
+
+    /** Returns whether the node has answered on its present connection, and may take another request. */
+    boolean canTakeDivertedRequest() {
+        return hasAnswered && !isAtSlowStartLimit();
+    }
+
     /** Starts a connection if there is none, unless the last one failed a moment ago. */
     void connectIfDue() {
         if (mainStream == null && System.nanoTime() - reconnectNanos >= 0) {
@@ -99,6 +110,9 @@ final class NodeEndpoint implements BatchStream.Listener {
             }
             bulkIdleTickCount = 0;
             stream = bulkStream;
+        }
+        if (!operation.getRequest().hasWatch()) {
+            slowStart.recordSentRequest();
         }
         stream.enqueueOperation(operation);
         scheduleTick();
@@ -128,6 +142,9 @@ final class NodeEndpoint implements BatchStream.Listener {
     @Override
     public void handleBatch(BatchStream stream, long shardMapVersion) {
         if (stream.equals(mainStream)) {
+            if (suspicionCause != null) {
+                slowStart.recordFailure();
+            }
             suspicionCause = null;
             lastAnswerNanos = System.nanoTime();
             if (!hasAnswered) {
@@ -140,6 +157,9 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     @Override
     public void handleCopyEnd(Operation operation, RetryState.Step step) {
+        if (!operation.getRequest().hasWatch()) {
+            slowStart.recordEndedRequest(step == RetryState.Step.FINISH, lastAnswerNanos);
+        }
         listener.handleCopyEnd(this, operation, step);
     }
 

@@ -206,6 +206,13 @@ public final class Node {
         return running != null ? running.getShardMap() : startupCheck == null ? null : startupCheck.getShardMap();
     }
 
+    /** Returns the log lines of the calls that were slow since the previous call of this method. */
+    public List<String> drainSlowRequests() {
+        return running == null
+                ? List.of()
+                : running.getRoles().calls.getSlowRequests().drainDescriptions();
+    }
+
     /** Returns the status, without the CPU time. */
     public NodeStatus getStatus() {
         NodeStatus.Builder status = NodeStatus.newBuilder()

@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -65,6 +66,7 @@ final class NodeInstance {
     private final RequestQueue requests;
     private final RpcServer rpcServer;
     private long nextStatusNanos;
+    private CompletableFuture<?> slowRequestLogging = CompletableFuture.allOf();
 
     /**
      * Recovers from the data directory and starts to serve.
@@ -215,11 +217,20 @@ final class NodeInstance {
         if (nowNanos >= nextStatusNanos) {
             NodeStatus status = readStatus().build();
             monitor.publishStatus(status);
+            logSlowRequests();
             rpcServer.setServing(monitor.isReady());
             nextStatusNanos = nowNanos
                     + (status.getState() == NodeState.RUNNING ? STATUS_INTERVAL_NANOS : STARTING_STATUS_INTERVAL_NANOS);
         }
         return Math.min(dueNanos, nextStatusNanos);
+    }
+
+    /** The log may be on the disk that made the requests slow, so the event loop does not write it. */
+    private void logSlowRequests() {
+        List<String> lines = slowRequestLogging.isDone() ? node.drainSlowRequests() : List.of();
+        if (!lines.isEmpty()) {
+            slowRequestLogging = CompletableFuture.runAsync(() -> lines.forEach(LOGGER::info));
+        }
     }
 
     private void publishShardMap() {

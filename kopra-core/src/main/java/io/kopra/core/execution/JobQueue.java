@@ -2,6 +2,7 @@ package io.kopra.core.execution;
 
 import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
@@ -108,6 +109,7 @@ public final class JobQueue {
             }
             waitersByGroup.computeIfAbsent(groupId, _ -> new ArrayDeque<>(2)).add(new Waiter(call, this, onGranted));
             waiterCount.incrementAndGet();
+            call.enterStage(CallStage.AWAITING_WORKER);
         }
 
         /** Does nothing unless the permit is held. */

@@ -14,6 +14,7 @@ import io.kopra.core.proto.PositionQuery;
 import io.kopra.core.proto.PositionReply;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.SiteSets;
@@ -91,6 +92,7 @@ public final class CurrentReads {
                 return;
             }
         }
+        call.enterStage(CallStage.CONFIRMING_POSITION);
         Waiter waiter = new Waiter(call, onCurrent, context.getNowNanos());
         List<Waiter> waiters = waitersByGroup.findState(replica);
         if (waiters == null) {

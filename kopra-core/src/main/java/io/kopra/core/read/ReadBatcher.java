@@ -7,6 +7,7 @@ import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
+import io.kopra.core.routing.CallStage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,7 @@ final class ReadBatcher {
             batch = new Batch();
             batches.putState(replica, batch);
         }
+        job.getCall().enterStage(CallStage.AWAITING_WORKER);
         batch.waitingJobs.add(job);
         startJob(replica, batch);
     }

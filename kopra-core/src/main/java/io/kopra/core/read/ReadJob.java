@@ -11,6 +11,7 @@ import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.RowView;
+import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.transaction.QueryExecutor;
 import java.util.List;
@@ -62,6 +63,7 @@ final class ReadJob {
 
     /** {@code header} is the response without its results. */
     void prepareAttempt(GroupState state, Response header) {
+        call.enterStage(CallStage.READING);
         this.state = state;
         this.header = header;
     }

@@ -24,6 +24,7 @@ public final class CallTable {
     private final NodeContext context;
     private final Consumer<PendingCall> router;
     private final Set<PendingCall> calls = new LinkedHashSet<>();
+    private final SlowRequests slowRequests = new SlowRequests();
     private long byteCount;
 
     public CallTable(NodeContext context, Consumer<PendingCall> router) {
@@ -46,6 +47,14 @@ public final class CallTable {
         } else {
             routeCall(pending);
         }
+    }
+
+    public SlowRequests getSlowRequests() {
+        return slowRequests;
+    }
+
+    long getNowNanos() {
+        return context.getNowNanos();
     }
 
     void routeCall(PendingCall call) {

@@ -104,6 +104,7 @@ public final class Forwarder {
                 : leaseNanos * 3 / 2 + callBytes * NANOS_PER_BYTE;
         long timeoutNanos = Math.min(call.getOrigin().deadlineNanos() - nowNanos, maxNanos);
         call.setMayTakeEffect(call.isWrite());
+        call.enterStage(CallStage.FORWARDED);
         forwards.put(
                 ++lastForwardId,
                 new Forward(

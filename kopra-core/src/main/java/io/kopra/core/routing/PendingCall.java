@@ -15,6 +15,7 @@ public final class PendingCall {
     private final Origin origin;
     private final Consumer<Response> onResponse;
     private final int shard;
+    private final StageTimer timer;
     private boolean mayTakeEffect;
     private boolean isDone;
     private boolean isExecuting;
@@ -33,6 +34,7 @@ public final class PendingCall {
         this.table = table;
         this.call = call;
         this.shard = shard;
+        this.timer = new StageTimer(table.getNowNanos());
         this.origin = origin;
         this.onResponse = onResponse;
     }
@@ -75,8 +77,18 @@ public final class PendingCall {
         return isExecuting;
     }
 
+    /** Records what the call waits for from now on, for the slow-request log. */
+    public void enterStage(CallStage stage) {
+        timer.enterStage(stage, table.getNowNanos());
+    }
+
     public void sendResponse(Response response) {
         if (!isDone) {
+            long nowNanos = table.getNowNanos();
+            if (timer.getElapsedNanos(nowNanos) >= SlowRequests.MIN_NANOS
+                    && !getRequest().hasWatch()) {
+                table.getSlowRequests().recordCall(call, response, timer, nowNanos);
+            }
             detachCall().accept(response);
         }
     }

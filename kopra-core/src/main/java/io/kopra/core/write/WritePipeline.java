@@ -25,6 +25,7 @@ import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
+import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.LoadSampler;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
@@ -93,6 +94,7 @@ public final class WritePipeline {
             queue = new WriteQueue();
             queues.putState(replica, queue);
         }
+        call.enterStage(queue.ballot == null ? CallStage.AWAITING_ELECTION : CallStage.AWAITING_EVALUATION);
         if (queue.turns != null && queue.turns.tryFinishTurn(call)) {
             queue.waitingCalls.addFirst(call);
         } else if (queue.waitingCalls.size() >= MAX_WAITING_CALLS) {
@@ -126,6 +128,7 @@ public final class WritePipeline {
         }
         if (queue.ballot == null) {
             queue.ballot = replica.getPromisedBallot();
+            queue.waitingCalls.forEach(call -> call.enterStage(CallStage.AWAITING_EVALUATION));
         }
         if (!isLeadingIn(replica, queue.ballot)) {
             queues.removeState(replica);
@@ -285,6 +288,7 @@ public final class WritePipeline {
 
     private void addInput(List<EvaluationJob.Input> inputs, PendingCall call, @Nullable RequestError refusal) {
         call.setMayTakeEffect(true);
+        call.enterStage(CallStage.EVALUATING);
         inputs.add(new EvaluationJob.Input(
                 call, outboxes.attachReceipts(call.getCall()), refusal, crashSuspicion.isSuspected(call.getCall())));
     }
@@ -344,11 +348,14 @@ public final class WritePipeline {
             }
             long position = replica.getLastPosition() + entries.size();
             call.setMayTakeEffect(entry != null);
+            call.enterStage(CallStage.REPLICATING);
             if (response.getError().getCode() == ErrorCode.STALE_POSITION) {
                 conflictSampler.countRequest(replica.getGroupId());
             }
             if (entry != null || !tryAwaitTurn(queue, call, response, position)) {
                 queue.replies.add(new WriteQueue.Reply(call, response, position, entry != null));
+            } else {
+                call.enterStage(CallStage.AWAITING_TURN);
             }
         }
         queue.requeueInputs(

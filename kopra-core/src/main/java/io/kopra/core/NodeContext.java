@@ -14,7 +14,10 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.transaction.ClientPositions;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.ReplicaMessage;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -107,16 +110,24 @@ public record NodeContext(
 
     /** Like {@link #sendMessage(Replica, int, GroupMessage)}. Returns the lane, which is BULK for background work. */
     public Lane sendMessage(Replica replica, int site, boolean isBackground, GroupMessage message) {
-        Lane lane = isBackground ? Lane.BULK : Messenger.selectLane(message.getSerializedSize());
+        return sendMessage(replica, site, isBackground, new ControlMessage(message));
+    }
+
+    public Lane sendMessage(Replica replica, int site, boolean isBackground, ReplicaMessage message) {
+        Lane lane = isBackground ? Lane.BULK : Messenger.selectLane(message.getPayloadBytes());
         VoterSet voters = findVoters(replica);
         if (voters != null) {
-            messenger.sendToSite(voters, site, lane, message);
+            messenger.sendToSites(voters, SiteSets.of(site), lane, message);
         }
         return lane;
     }
 
     /** Sends a message that no client waits for to the group's voters at {@code sites}, if this node still votes. */
     public void sendLazily(Replica replica, int sites, GroupMessage message) {
+        sendLazily(replica, sites, new ControlMessage(message));
+    }
+
+    public void sendLazily(Replica replica, int sites, ReplicaMessage message) {
         VoterSet voters = findVoters(replica);
         if (voters != null) {
             messenger.sendLazily(voters, sites, message);

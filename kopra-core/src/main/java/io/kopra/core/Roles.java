@@ -38,6 +38,13 @@ import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.scrub.UploadCollector;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.watch.WatchService;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.Committed;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.ReplicaMessage;
+import io.kopra.core.wire.Settled;
 import io.kopra.core.write.PlacementPolicy;
 import io.kopra.core.write.WritePipeline;
 import java.util.Map;
@@ -149,31 +156,37 @@ final class Roles {
     }
 
     /** Handles a message from the voter of {@code site}, who is in the same epoch as {@code voters}. */
-    void handleGroupMessage(Replica replica, VoterSet voters, int site, GroupMessage message) {
-        switch (message.getKindCase()) {
-            case PREPARE -> acceptor.handlePrepare(replica, message.getPrepare());
-            case PROMISE -> elections.handlePromise(replica, site, message.getPromise());
-            case ACCEPT -> acceptor.handleAccept(replica, message.getAccept());
-            case ACCEPTED -> {
-                if (message.getAccepted().getHasServedRead()) {
+    void handleGroupMessage(Replica replica, VoterSet voters, int site, ReplicaMessage message) {
+        switch (message) {
+            case Accept accept -> acceptor.handleAccept(replica, accept);
+            case Accepted accepted -> {
+                if (accepted.hasServedRead()) {
                     placementPolicy.recordLocalRead(replica, site);
                 }
-                replicator.handleAccepted(replica, site, message.getAccepted());
+                replicator.handleAccepted(replica, site, accepted);
             }
-            case REJECTED -> context.replicas().logPromiseIfHigher(replica, message.getRejected());
-            case COMMITTED -> acceptor.handleCommitted(replica, message.getCommitted());
-            case APPLIED -> {
-                retention.recordApplied(replica, voters, site, message.getApplied());
+            case Committed committed -> acceptor.handleCommitted(replica, committed);
+            case Applied applied -> {
+                retention.recordApplied(replica, voters, site, applied);
                 if (!replicator.advanceReplication(replica)) {
                     retention.announceStablePosition(replica, voters);
                 }
             }
-            case SETTLED -> {
-                acceptor.handleSettled(replica, message.getSettled());
-                if (message.getSettled().hasHeld() && site != context.getSite()) {
+            case Settled settled -> {
+                acceptor.handleSettled(replica, settled);
+                if (settled.held() != null && site != context.getSite()) {
                     promotion.reclaimLeadership(replica);
                 }
             }
+            case ControlMessage control -> handleControlMessage(replica, voters, site, control.content());
+        }
+    }
+
+    private void handleControlMessage(Replica replica, VoterSet voters, int site, GroupMessage message) {
+        switch (message.getKindCase()) {
+            case PREPARE -> acceptor.handlePrepare(replica, message.getPrepare());
+            case PROMISE -> elections.handlePromise(replica, site, message.getPromise());
+            case REJECTED -> context.replicas().logPromiseIfHigher(replica, message.getRejected());
             case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site, message.getAppliedQuery());
             case FETCH -> repairer.handleFetch(replica, site, message.getFetch());
             case LEARN -> learner.handleLearn(replica, site, message.getLearn());

@@ -17,7 +17,6 @@ import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
@@ -28,6 +27,8 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
+import io.kopra.core.wire.FieldReader;
+import io.kopra.core.wire.ReplicaMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -223,7 +224,8 @@ final class RunningNode implements Membership.Host {
             context.detector().recordFrame(peer);
         }
         clocks.recordFrame(frame);
-        for (GroupMessage message : frame.getGroupMessagesList()) {
+        for (FieldReader input = new FieldReader(frame.getReplicaMessages()); input.hasNext(); ) {
+            ReplicaMessage message = ReplicaMessage.readFrom(input);
             receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
@@ -247,14 +249,14 @@ final class RunningNode implements Membership.Host {
         }
     }
 
-    private void receiveGroupMessage(int site, int memberId, long shardMapVersion, GroupMessage message) {
+    private void receiveGroupMessage(int site, int memberId, long shardMapVersion, ReplicaMessage message) {
         ReplicaCache replicas = context.replicas();
-        Replica cached = replicas.findReplica(message.getGroupId());
+        Replica cached = replicas.findReplica(message.groupId());
         if (cached != null) {
             handleIfFromVoter(cached, site, memberId, shardMapVersion, message);
         } else if (!replicas.isBacklogged()) {
             int incarnation = peerRecords.getIncarnation(memberId);
-            replicas.withReplica(message.getGroupId(), replica -> {
+            replicas.withReplica(message.groupId(), replica -> {
                 // A sender that restarted during the load may already hold a grant that excludes its earlier messages.
                 if (peerRecords.getIncarnation(memberId) == incarnation) {
                     handleIfFromVoter(replica, site, memberId, shardMapVersion, message);
@@ -265,7 +267,7 @@ final class RunningNode implements Membership.Host {
 
     /** Handles {@code message} if both ends vote in the group's shard, in the same epoch. */
     private void handleIfFromVoter(
-            Replica replica, int site, int memberId, long shardMapVersion, GroupMessage message) {
+            Replica replica, int site, int memberId, long shardMapVersion, ReplicaMessage message) {
         VoterSet voters = context.findVoters(replica);
         if (voters != null
                 && shardMapVersion >= voters.getEpoch()
@@ -330,7 +332,7 @@ final class RunningNode implements Membership.Host {
     /** Delivers this node's messages to itself, and lets the roles act on changed replicas, until neither is left. */
     private void runLocalWork() {
         while (true) {
-            GroupMessage message = context.messenger().pollLocalMessage();
+            ReplicaMessage message = context.messenger().pollLocalMessage();
             if (message != null) {
                 receiveGroupMessage(
                         topology.getSite(),

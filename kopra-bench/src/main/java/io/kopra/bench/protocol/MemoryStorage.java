@@ -11,6 +11,7 @@ import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.transaction.StoredMessages;
+import io.kopra.core.wire.RecordCodec;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -42,13 +43,15 @@ final class MemoryStorage implements Storage, StoreSnapshot {
 
     @Override
     public void submitBatch(StorageBatch batch, Runnable onSynced, Runnable onWritten) {
-        onRecordCount.accept(batch.records().getGroupRecordsCount());
+
         submissions.add(new Submission(batch, onSynced, onWritten));
     }
 
     /** Applies the submitted batches, and passes their callbacks to {@code eventQueue}. */
     void applyBatches(Consumer<Runnable> eventQueue) {
         for (Submission submission : submissions) {
+            onRecordCount.accept(
+                    RecordCodec.readRecords(submission.batch().records()).size());
             submission.batch().writes().forEach(this::applyWrite);
             eventQueue.accept(submission.onSynced());
             eventQueue.accept(submission.onWritten());

@@ -15,10 +15,14 @@ import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.wire.ReplicaMessage;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.SplittableRandom;
@@ -41,6 +45,7 @@ final class MeteredNode implements Workers {
     private ClockEvidence evidence = ClockEvidence.getDefaultInstance();
 
     private final MemoryStorage storage = new MemoryStorage(count -> meter.walRecordCount += count);
+    private final List<Frame> sentFrames = new ArrayList<>();
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
 
     /** Totals since the last {@link #resetTotals}. */
@@ -58,7 +63,7 @@ final class MeteredNode implements Workers {
 
     MeteredNode(String name, Clock clock, BiConsumer<String, ByteString> transport) {
         Network network = (address, _, frame) -> {
-            meter.messageCount += frame.getGroupMessagesCount() + frame.getNodeMessagesCount();
+            sentFrames.add(frame);
             transport.accept(address, frame.toByteString());
             // A server encodes into a pooled buffer.
             meter.allocatedBytes -= frame.getSerializedSize();
@@ -100,6 +105,10 @@ final class MeteredNode implements Workers {
         node.finishIteration();
         meter.allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
         meter.cpuNanos += THREADS.getCurrentThreadCpuTime();
+        for (Frame frame : sentFrames) {
+            meter.messageCount += ReplicaMessage.decodeMessages(frame).size() + frame.getNodeMessagesCount();
+        }
+        sentFrames.clear();
     }
 
     @Override

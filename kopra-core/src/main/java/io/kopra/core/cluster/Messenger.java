@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
@@ -8,7 +9,9 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
-import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.FieldWriter;
+import io.kopra.core.wire.ReplicaMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,7 +40,11 @@ public final class Messenger {
         final int memberId;
         final Lane lane;
         Frame.@Nullable Builder frame;
+        final FieldWriter replicaMessages = new FieldWriter();
+
+        /** The size of the node messages in {@link #frame}. */
         int frameBytes;
+
         long dueNanos;
         long attachedMapVersion;
         boolean isQueued;
@@ -56,8 +63,8 @@ public final class Messenger {
     private final Map<Lane, Map<Integer, Channel>> channels = new EnumMap<>(Lane.class);
     private final List<Channel> queuedChannels = new ArrayList<>();
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
-    private final ArrayDeque<GroupMessage> localMessages = new ArrayDeque<>();
-    private final FramePacer pacer = new FramePacer();
+    private final ArrayDeque<ReplicaMessage> localMessages = new ArrayDeque<>();
+
     private long groupMessageCount;
 
     /**
@@ -83,20 +90,20 @@ public final class Messenger {
     }
 
     /** Sends {@code message} to the voters of {@code sites} at the end of this iteration. */
-    public void sendToSites(VoterSet voters, int sites, Lane lane, GroupMessage message) {
+    public void sendToSites(VoterSet voters, int sites, Lane lane, ReplicaMessage message) {
         enqueueForSites(voters, sites, lane, message, 0);
     }
 
-    public void sendToSite(VoterSet voters, int site, Lane lane, GroupMessage message) {
-        enqueueForSites(voters, SiteSets.of(site), lane, message, 0);
+    public void sendToSites(VoterSet voters, int sites, Lane lane, GroupMessage message) {
+        sendToSites(voters, sites, lane, new ControlMessage(message));
     }
 
     /** Sends a message that no client waits for. It joins the next frame, or leaves after the linger time. */
-    public void sendLazily(VoterSet voters, int sites, GroupMessage message) {
+    public void sendLazily(VoterSet voters, int sites, ReplicaMessage message) {
         enqueueForSites(voters, sites, Lane.LIVE, message, runtime.intervals().getLingerNanos());
     }
 
-    private void enqueueForSites(VoterSet voters, int sites, Lane lane, GroupMessage message, long lingerNanos) {
+    private void enqueueForSites(VoterSet voters, int sites, Lane lane, ReplicaMessage message, long lingerNanos) {
         groupMessageCount++;
         for (int rest = sites & voters.getVotingSites(); rest != 0; rest &= rest - 1) {
             int site = Integer.numberOfTrailingZeros(rest);
@@ -105,8 +112,8 @@ public final class Messenger {
                 localMessages.add(message);
             } else if (!peer.isDisconnected) {
                 // The transport would hold seconds of stale messages, and deliver them ahead of live ones at the heal.
-                reserveFrame(voters.getMemberId(site), lane, message.getSerializedSize(), lingerNanos)
-                        .addGroupMessages(message);
+                message.writeTo(openFrame(voters.getMemberId(site), lane, message.getPayloadBytes(), lingerNanos)
+                        .replicaMessages);
             }
         }
     }
@@ -116,22 +123,25 @@ public final class Messenger {
     }
 
     public void sendToMember(int memberId, Lane lane, NodeMessage message) {
-        reserveFrame(memberId, lane, message.getSerializedSize(), 0).addNodeMessages(message);
+        Channel channel = openFrame(memberId, lane, message.getSerializedSize(), 0);
+        channel.frameBytes += message.getSerializedSize();
+        Objects.requireNonNull(channel.frame).addNodeMessages(message);
     }
 
-    private Frame.Builder reserveFrame(int memberId, Lane lane, int messageBytes, long lingerNanos) {
+    /** Returns the channel, with a frame that has capacity for {@code messageBytes}. */
+    private Channel openFrame(int memberId, Lane lane, int messageBytes, long lingerNanos) {
         Map<Integer, Channel> laneChannels = Objects.requireNonNull(channels.get(lane));
         Channel channel = laneChannels.get(memberId);
         if (channel == null) {
             channel = new Channel(memberId, lane, topology.getShardMap().getVersion());
             laneChannels.put(memberId, channel);
         }
-        if (channel.frameBytes + messageBytes > TARGET_FRAME_BYTES) {
+        if (channel.frameBytes + channel.replicaMessages.getByteCount() + messageBytes > TARGET_FRAME_BYTES) {
             sendFrame(channel);
         }
         if (channel.frame == null) {
             channel.frame = headerFactory.get();
-            channel.dueNanos = runtime.getNowNanos() + lingerNanos;
+            channel.dueNanos = lingerNanos == 0 ? 0 : runtime.getNowNanos() + lingerNanos;
         } else if (lingerNanos == 0) {
             channel.dueNanos = 0;
         }
@@ -139,44 +149,31 @@ public final class Messenger {
             channel.isQueued = true;
             queuedChannels.add(channel);
         }
-        channel.frameBytes += messageBytes;
-        pacer.countMessage();
-        return channel.frame;
+        return channel;
     }
 
-    public @Nullable GroupMessage pollLocalMessage() {
+    public @Nullable ReplicaMessage pollLocalMessage() {
         return localMessages.poll();
     }
 
     /** Sends the frames that are due by {@code dueNanos}, and returns when the next one is. */
     public long flushFrames(long dueNanos) {
         long nextDueNanos = Long.MAX_VALUE;
-        long nowNanos = runtime.getNowNanos();
-        long earliestPacedNanos = pacer.getEarliestSendNanos(nowNanos);
         for (Channel channel : queuedChannels) {
-            boolean isPaced = isPaced(channel);
-            long sendNanos = isPaced ? Math.max(channel.dueNanos, earliestPacedNanos) : channel.dueNanos;
-            if (sendNanos <= dueNanos) {
+            if (channel.dueNanos <= dueNanos) {
                 sendFrame(channel);
                 channel.isQueued = false;
-                if (isPaced) {
-                    pacer.recordSend(nowNanos);
-                }
             } else {
-                nextDueNanos = Math.min(nextDueNanos, sendNanos);
+                nextDueNanos = Math.min(nextDueNanos, channel.dueNanos);
             }
         }
         queuedChannels.removeIf(channel -> !channel.isQueued);
         return nextDueNanos;
     }
 
-    private boolean isPaced(Channel channel) {
-        Peer peer = topology.findPeer(channel.memberId);
-        return channel.lane == Lane.LIVE && peer != null && FramePacer.isDistant(peer);
-    }
-
     private void sendFrame(Channel channel) {
         Frame.Builder frame = channel.frame;
+        ByteString replicaMessages = channel.replicaMessages.takeBytes();
         channel.frame = null;
         channel.frameBytes = 0;
         Member receiver = topology.findMember(channel.memberId);
@@ -190,6 +187,7 @@ public final class Messenger {
         }
         Peer relay = findRelay(channel.memberId);
         frame.setReceiverMemberId(channel.memberId)
+                .setReplicaMessages(replicaMessages)
                 .setSyncedSequence(syncedSequence.getAsLong())
                 .setSentNanos(runtime.environment().clock().getLeaseNanos());
         if (relay != null) {

@@ -6,25 +6,26 @@ import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.RecipientSites;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.proto.Accept;
-import io.kopra.core.proto.Accepted;
-import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
-import io.kopra.core.proto.Settled;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.SiteSets;
-import java.util.Arrays;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.Committed;
+import io.kopra.core.wire.Settled;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The voter's side of the protocol: promises, accepts and commit notices. Every vote is sent after its sync. */
 public final class Acceptor {
@@ -63,7 +64,7 @@ public final class Acceptor {
     }
 
     public void handleAccept(Replica replica, Accept accept) {
-        Ballot ballot = accept.getBallot();
+        Ballot ballot = accept.ballot();
         if (rejectIfSuperseded(replica, ballot) || context.batches().isBacklogged()) {
             return;
         }
@@ -71,23 +72,25 @@ public final class Acceptor {
         // Within a ballot the log only grows. A new ballot replaces everything that is not committed.
         boolean isSameBallot = Ballots.isSame(ballot, replica.getAcceptedBallot());
         long nextPosition = (isSameBallot ? replica.getLastPosition() : replica.getCommitPosition()) + 1;
-        boolean lacksSpace = context.isDiskFull() && !accept.getUsesDiskReserve();
-        if (accept.getFirstPosition() > nextPosition || lacksSpace) {
+        boolean lacksSpace = context.isDiskFull() && !accept.usesDiskReserve();
+        if (accept.firstPosition() > nextPosition || lacksSpace) {
             markMissedEntries(replica, accept);
             if (!lacksSpace && (isVoteNeeded(replica, accept) || learner.tryAdmitOptionalFetch(replica))) {
                 learner.fetchEntries(replica, ballot.getSite());
             }
             return;
         }
-        int knownCount = (int) Math.min(nextPosition - accept.getFirstPosition(), accept.getEntriesCount());
-        List<Entry> newEntries = accept.getEntriesList().subList(knownCount, accept.getEntriesCount());
+        int knownCount = (int)
+                Math.min(nextPosition - accept.firstPosition(), accept.entries().size());
+        List<Entry> newEntries =
+                accept.entries().subList(knownCount, accept.entries().size());
         acceptEntries(
                 replica,
                 ballot,
                 nextPosition,
                 newEntries,
-                new RecipientSites(accept.getReaderSites(), accept.getSkippedSites()));
-        if (retention.logProgress(replica, accept.getCommitPosition(), accept.getStablePosition())) {
+                new RecipientSites(accept.readerSites(), accept.skippedSites()));
+        if (retention.logProgress(replica, accept.commitPosition(), accept.stablePosition())) {
             retention.reportApplied(replica, ballot.getSite());
         }
     }
@@ -95,22 +98,23 @@ public final class Acceptor {
     /** Returns whether the others are too few for a majority, or the leader repeats its request for a vote. */
     private boolean isVoteNeeded(Replica replica, Accept accept) {
         VoterSet voters = context.getVoters(replica);
-        return accept.getEntriesCount() == 0 || SiteSets.countSites(voters.getLiveSites()) <= voters.getMajority();
+        return accept.entries().size() == 0 || SiteSets.countSites(voters.getLiveSites()) <= voters.getMajority();
     }
 
     /** Lets a witness that was left out of earlier entries accept this one without fetching first. */
     private void skipStableEntries(Replica replica, Accept accept) {
-        long position = accept.getFirstPosition() - 1;
-        if (accept.hasStableState() && !replica.hasRows() && position > replica.getLastPosition()) {
+        long position = accept.firstPosition() - 1;
+        GroupState stableState = accept.stableState();
+        if (stableState != null && !replica.hasRows() && position > replica.getLastPosition()) {
             context.countEvent(EventCounts.Event.SKIPS);
             context.replicas()
                     .logRecord(
                             replica,
                             GroupRecord.newBuilder()
-                                    .setPromisedBallot(accept.getBallot())
+                                    .setPromisedBallot(accept.ballot())
                                     .setSkip(Skip.newBuilder()
                                             .setPosition(position)
-                                            .setState(accept.getStableState())));
+                                            .setState(stableState)));
         }
     }
 
@@ -120,36 +124,20 @@ public final class Acceptor {
      */
     void acceptEntries(
             Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, RecipientSites recipients) {
-        AcceptedEntries.Builder accepted = AcceptedEntries.newBuilder()
-                .setBallot(ballot)
-                .setFirstPosition(firstPosition)
-                .addAllEntries(entries);
-        context.replicas().logRecord(replica, GroupRecord.newBuilder().setAccepted(accepted));
+        context.replicas().logAccept(replica, ballot, firstPosition, entries);
         Mark logEnd = replica.getLogEnd();
         boolean hasEntries = !entries.isEmpty();
-        context.batches().runAfterSync(computeSyncDelayNanos(replica, ballot.getSite()), () -> {
+        context.batches().runAfterSync(() -> {
             changeLog.addAccept(replica, logEnd, hasEntries, recipients);
             sendAccepted(replica, logEnd, false, recipients.readerSites());
         });
     }
 
-    /**
-     * Returns how long an accept may wait to share a later sync. The commit waits for the farthest voter of the leader's
-     * nearest majority, so a nearer voter has slack, and spends a third of it.
-     */
-    private long computeSyncDelayNanos(Replica replica, int leaderSite) {
-        VoterSet voters = context.getVoters(replica);
-        long[] negatedMicros = new long[voters.getSiteCount()];
-        Arrays.setAll(negatedMicros, site -> -voters.getRoundTripMicros(leaderSite, site));
-        long majorityMicros = -Quorums.selectMajorityValue(negatedMicros);
-        long slackMicros = majorityMicros == Integer.MAX_VALUE ? 0 : majorityMicros + negatedMicros[context.getSite()];
-        return Math.clamp(slackMicros * 1000 / 3, 0, context.getIntervals().getLingerNanos() / 4);
-    }
-
     private void markMissedEntries(Replica replica, Accept accept) {
-        Mark missed = Ballots.createMark(accept.getBallot(), accept.getFirstPosition() + accept.getEntriesCount() - 1);
+        Mark missed = Ballots.createMark(
+                accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
         context.replicas().logMarkIfBehind(replica, missed);
-        if (SiteSets.contains(accept.getReaderSites(), context.getSite())) {
+        if (SiteSets.contains(accept.readerSites(), context.getSite())) {
             replica.addPin();
             context.batches().runAfterSync(() -> {
                 replica.removePin();
@@ -165,41 +153,39 @@ public final class Acceptor {
         }
         int leaderSite = logEnd.getBallot().getSite();
         Activity activity = replica.getActivity();
-        Accepted.Builder accepted = Accepted.newBuilder()
-                .setBallot(logEnd.getBallot())
-                .setPosition(logEnd.getPosition())
-                .setIsMark(isMark)
-                .setHasServedRead(activity.hasServedRead);
+        List<Integer> grantLeftMicros = SiteSets.remove(readerSites, leaderSite) == 0
+                ? List.of()
+                : IntStream.range(0, voters.getSiteCount())
+                        .mapToObj(site -> (int) Math.ceilDiv(grantor.getGrantLeftNanos(voters, site), 1000))
+                        .toList();
+        Accepted accepted = new Accepted(
+                replica.getGroupId(),
+                logEnd.getBallot(),
+                logEnd.getPosition(),
+                isMark,
+                activity.hasServedRead,
+                grantLeftMicros);
         activity.hasServedRead = false;
-        if (SiteSets.remove(readerSites, leaderSite) != 0) {
-            for (int site = 0; site < voters.getSiteCount(); site++) {
-                accepted.addGrantLeftMicros((int) Math.ceilDiv(grantor.getGrantLeftNanos(voters, site), 1000));
-            }
-        }
-        context.messenger()
-                .sendToSite(
-                        voters,
-                        leaderSite,
-                        Lane.LIVE,
-                        context.createMessage(replica).setAccepted(accepted).build());
+        context.messenger().sendToSites(voters, SiteSets.of(leaderSite), Lane.LIVE, accepted);
     }
 
-    public void handleCommitted(Replica replica, Mark committed) {
-        if (Ballots.isSame(committed.getBallot(), replica.getAcceptedBallot())) {
-            retention.logProgress(replica, committed.getPosition(), 0);
-            retention.reportApplied(replica, committed.getBallot().getSite());
+    public void handleCommitted(Replica replica, Committed committed) {
+        if (Ballots.isSame(committed.ballot(), replica.getAcceptedBallot())) {
+            retention.logProgress(replica, committed.position(), 0);
+            retention.reportApplied(replica, committed.ballot().getSite());
         }
     }
 
     public void handleSettled(Replica replica, Settled settled) {
         long commitPosition = 0;
-        if (settled.hasHeld()) {
-            changeLog.recordHeldAccept(replica, settled.getHeld(), settled.getHeldSites());
-            if (Ballots.isSame(settled.getHeld().getBallot(), replica.getAcceptedBallot())) {
-                commitPosition = settled.getHeld().getPosition();
+        Mark held = settled.held();
+        if (held != null) {
+            changeLog.recordHeldAccept(replica, held, settled.heldSites());
+            if (Ballots.isSame(held.getBallot(), replica.getAcceptedBallot())) {
+                commitPosition = held.getPosition();
             }
         }
-        retention.logProgress(replica, commitPosition, settled.getStablePosition());
+        retention.logProgress(replica, commitPosition, settled.stablePosition());
     }
 
     private boolean rejectIfSuperseded(Replica replica, Ballot ballot) {

@@ -7,18 +7,19 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.RecipientSites;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.proto.Accept;
-import io.kopra.core.proto.Accepted;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
-import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.proto.Settled;
+import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.Committed;
+import io.kopra.core.wire.Settled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -200,7 +201,7 @@ public final class Replicator {
         if (SiteSets.contains(replication.skippedSites, site)) {
             replication.skippedSites = 0;
         }
-        GroupMessage accept = createAccept(replica, firstPosition, 0);
+        Accept accept = createAccept(replica, firstPosition, 0);
         context.sendMessage(replica, site, lane == Lane.BULK || replication.lane == Lane.BULK, accept);
     }
 
@@ -263,32 +264,28 @@ public final class Replicator {
     }
 
     private void sendAccept(Replica replica, Replication replication, int sites, long firstPosition) {
-        GroupMessage accept = createAccept(replica, firstPosition, replication.skippedSites);
-        if (Messenger.selectLane(accept.getSerializedSize()) == Lane.BULK) {
+        Accept accept = createAccept(replica, firstPosition, replication.skippedSites);
+        if (Messenger.selectLane(accept.getPayloadBytes()) == Lane.BULK) {
             replication.lane = Lane.BULK;
         }
         context.messenger().sendToSites(context.getVoters(replica), sites, replication.lane, accept);
     }
 
-    private GroupMessage createAccept(Replica replica, long firstPosition, int skippedSites) {
-        VoterSet voters = context.getVoters(replica);
-        Accept.Builder accept = Accept.newBuilder()
-                .setBallot(replica.getPromisedBallot())
-                .setFirstPosition(firstPosition)
-                .setCommitPosition(replica.getCommitPosition())
-                .setStablePosition(replica.getStablePosition())
-                .setReaderSites(computeReaderSites(replica))
-                .setUsesDiskReserve(!voters.hasWritableMajority(context.isDiskFull()))
-                .setSkippedSites(skippedSites);
-        if (skippedSites == 0
+    private Accept createAccept(Replica replica, long firstPosition, int skippedSites) {
+        boolean permitsSkip = skippedSites == 0
                 && firstPosition == replica.getStablePosition() + 1
-                && firstPosition == replica.getCommitPosition() + 1) {
-            accept.setStableState(replica.getState());
-        }
-        for (long position = firstPosition; position <= replica.getLastPosition(); position++) {
-            accept.addEntries(replica.getEntry(position));
-        }
-        return context.createMessage(replica).setAccept(accept).build();
+                && firstPosition == replica.getCommitPosition() + 1;
+        return new Accept(
+                replica.getGroupId(),
+                replica.getPromisedBallot(),
+                firstPosition,
+                replica.copyEntriesFrom(firstPosition),
+                replica.getCommitPosition(),
+                replica.getStablePosition(),
+                computeReaderSites(replica),
+                skippedSites,
+                !context.getVoters(replica).hasWritableMajority(context.isDiskFull()),
+                permitsSkip ? replica.getState() : null);
     }
 
     private static int computeReaderSites(Replica replica) {
@@ -309,9 +306,9 @@ public final class Replicator {
 
     public void handleAccepted(Replica replica, int site, Accepted accepted) {
         Replication replication = findReplication(replica);
-        if (replication != null && Ballots.isSame(replication.ballot, accepted.getBallot())) {
+        if (replication != null && Ballots.isSame(replication.ballot, accepted.ballot())) {
             replication.votes.recordAccepted(
-                    site, accepted, accepted.getGrantLeftMicrosCount() == 0 ? 0 : clocks.getLeaseNanos());
+                    site, accepted, accepted.grantLeftMicros().isEmpty() ? 0 : clocks.getLeaseNanos());
             if (replication.timedPosition != 0
                     && replication.votes.getMajorityPosition() >= replication.timedPosition) {
                 long roundTripNanos = context.getVoters(replica).getRoundTripMicros(context.getSite(), site) * 1000L;
@@ -372,9 +369,7 @@ public final class Replicator {
         replication.votes.discardReportsThrough(position);
         replication.progressNanos = context.getNowNanos();
         // Reads at a reader wait for this notice. Witnesses take it from the Settled message instead.
-        GroupMessage notice = context.createMessage(replica)
-                .setCommitted(Ballots.createMark(replication.ballot, position))
-                .build();
+        Committed notice = new Committed(replica.getGroupId(), replication.ballot, position);
         int rowSites = Placements.getRowSites(replica.getState().getPlacement());
         context.messenger().sendToSites(context.getVoters(replica), otherReaders, Lane.LIVE, notice);
         context.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
@@ -408,18 +403,17 @@ public final class Replicator {
     }
 
     private void settleEntries(Replica replica, Replication replication, long position) {
-        Settled.Builder settled = Settled.newBuilder()
-                .setStablePosition(retention.computeStablePosition(replica, context.getVoters(replica)));
+        long stablePosition = retention.computeStablePosition(replica, context.getVoters(replica));
+        Mark held = null;
         // A resumed tally only assumes that every site has the position at which it started.
         if (position > replication.settledPosition) {
-            settled.setHeld(Ballots.createMark(replication.ballot, position))
-                    .setHeldSites(replication.votes.getAcceptedSites(position));
+            held = Ballots.createMark(replication.ballot, position);
             replication.settledPosition = position;
         }
         context.sendLazily(
                 replica,
                 ~replication.skippedSites,
-                context.createMessage(replica).setSettled(settled).build());
+                new Settled(replica.getGroupId(), stablePosition, replication.votes.getAcceptedSites(position), held));
         if (position == replica.getLastPosition()) {
             replications.removeState(replica);
         }

@@ -2,16 +2,16 @@ package io.kopra.core.paxos;
 
 import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.proto.Applied;
 import io.kopra.core.proto.AppliedQuery;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.proto.Settled;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.Settled;
 
 /**
  * Decides which entries may be dropped. A position is stable once a majority of the voters are full replicas that
@@ -36,12 +36,7 @@ public final class Retention {
         long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
         boolean isCommitAdvanced = newCommit > replica.getCommitPosition();
         if (isCommitAdvanced || newStable > replica.getStablePosition()) {
-            context.replicas()
-                    .logRecord(
-                            replica,
-                            GroupRecord.newBuilder()
-                                    .setCommitPosition(newCommit)
-                                    .setStablePosition(newStable));
+            context.replicas().logProgress(replica, newCommit, newStable);
             dropRowsIfDemoted(replica);
         }
         return isCommitAdvanced;
@@ -76,12 +71,11 @@ public final class Retention {
     }
 
     private void sendApplied(Replica replica, int site, boolean endsCatchUp) {
-        Applied.Builder applied = Applied.newBuilder()
-                .setEndsCatchUp(endsCatchUp)
-                .setPosition(isFullReplica(replica) ? replica.getCommitPosition() : 0)
-                .setStablePosition(replica.getStablePosition());
-        GroupMessage message =
-                context.createMessage(replica).setApplied(applied).build();
+        Applied message = new Applied(
+                replica.getGroupId(),
+                isFullReplica(replica) ? replica.getCommitPosition() : 0,
+                replica.getStablePosition(),
+                endsCatchUp);
         if (context.replicas().isDurable(replica)) {
             context.sendLazily(replica, SiteSets.of(site), message);
         } else {
@@ -126,9 +120,9 @@ public final class Retention {
 
     public void recordApplied(Replica replica, VoterSet voters, int site, Applied applied) {
         long[] positions = getAppliedPositions(replica, voters);
-        positions[site] = Math.max(positions[site], applied.getPosition());
-        logProgress(replica, 0, applied.getStablePosition());
-        if (applied.getEndsCatchUp()) {
+        positions[site] = Math.max(positions[site], applied.position());
+        logProgress(replica, 0, applied.stablePosition());
+        if (applied.endsCatchUp()) {
             queryApplied(replica, ~SiteSets.of(site));
         }
     }
@@ -137,11 +131,7 @@ public final class Retention {
     public void announceStablePosition(Replica replica, VoterSet voters) {
         long stablePosition = computeStablePosition(replica, voters);
         if (stablePosition > replica.getStablePosition()) {
-            Settled.Builder settled = Settled.newBuilder().setStablePosition(stablePosition);
-            context.sendLazily(
-                    replica,
-                    SiteSets.ALL,
-                    context.createMessage(replica).setSettled(settled).build());
+            context.sendLazily(replica, SiteSets.ALL, new Settled(replica.getGroupId(), stablePosition, 0, null));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.proto.Accepted;
 import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.wire.Accepted;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,24 +20,27 @@ final class VoteTally {
     private final long[] acceptedPositions;
     private final long[] confirmedPositions;
     private final List<GrantReport> grantReports = new ArrayList<>(0);
+    private long majorityPosition;
 
     /** Takes every site to have accepted {@code position}, which is committed or {@link #NO_POSITION}. */
     VoteTally(int siteCount, long position) {
         acceptedPositions = new long[siteCount];
         Arrays.fill(acceptedPositions, position);
         confirmedPositions = acceptedPositions.clone();
+        majorityPosition = position;
     }
 
     /** {@code receivedNanos} matters only if {@code accepted} reports grants. */
     void recordAccepted(int site, Accepted accepted, long receivedNanos) {
-        long position = accepted.getPosition();
+        long position = accepted.position();
         confirmedPositions[site] = Math.max(confirmedPositions[site], position);
         // Only a voter's first report for a position counts. Later grants carry the position in their change list.
-        if (accepted.getIsMark() || position <= acceptedPositions[site]) {
+        if (accepted.isMark() || position <= acceptedPositions[site]) {
             return;
         }
         acceptedPositions[site] = position;
-        if (accepted.getGrantLeftMicrosCount() > 0) {
+        majorityPosition = Quorums.selectMajorityValue(acceptedPositions);
+        if (!accepted.grantLeftMicros().isEmpty()) {
             grantReports.add(new GrantReport(site, accepted, receivedNanos));
         }
     }
@@ -47,7 +50,7 @@ final class VoteTally {
     }
 
     long getMajorityPosition() {
-        return Quorums.selectMajorityValue(acceptedPositions);
+        return majorityPosition;
     }
 
     /** Returns the sites that have accepted {@code position}. */
@@ -87,8 +90,8 @@ final class VoteTally {
         long[] negatedLeftNanos = new long[acceptedPositions.length];
         Arrays.fill(negatedLeftNanos, -Long.MAX_VALUE);
         for (GrantReport report : grantReports) {
-            if (report.accepted().getPosition() >= position) {
-                long leftNanos = report.accepted().getGrantLeftMicros(reader) * 1000L
+            if (report.accepted().position() >= position) {
+                long leftNanos = report.accepted().grantLeftMicros().get(reader) * 1000L
                         - measureElapsed.applyAsLong(report.receivedNanos());
                 negatedLeftNanos[report.voterSite()] = Math.max(negatedLeftNanos[report.voterSite()], -leftNanos);
             }
@@ -97,6 +100,6 @@ final class VoteTally {
     }
 
     void discardReportsThrough(long commitPosition) {
-        grantReports.removeIf(report -> report.accepted().getPosition() <= commitPosition);
+        grantReports.removeIf(report -> report.accepted().position() <= commitPosition);
     }
 }

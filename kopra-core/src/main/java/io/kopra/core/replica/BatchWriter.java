@@ -6,12 +6,12 @@ import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
-import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.MetadataWrite;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.FieldWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,10 +38,11 @@ public final class BatchWriter {
     private final long redoWindowBytes;
 
     private WalBatch.Builder records = WalBatch.newBuilder();
+    private final FieldWriter groupRecords = new FieldWriter();
     private List<StoreWrite> writes = new ArrayList<>();
     private List<Runnable> syncActions = new ArrayList<>();
     private List<Runnable> writeActions = new ArrayList<>();
-    private long openBytes;
+    private long metadataBytes;
     private long dueNanos = Long.MAX_VALUE;
 
     private long openSequence;
@@ -130,18 +131,22 @@ public final class BatchWriter {
 
     /** Returns whether storage is so far behind that no more entries may be added. */
     public boolean isBacklogged() {
-        return unwrittenBytes + openBytes > runtime.settings().capacity().maxBufferedBytes();
+        return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes();
     }
 
     /** Returns whether the open batch should be submitted before more is added to it. */
     public boolean isOpenBatchFull() {
-        return openBytes >= TARGET_BATCH_BYTES;
+        return getOpenBytes() >= TARGET_BATCH_BYTES;
     }
 
-    void appendRecord(GroupRecord record) {
-        records.addGroupRecords(record);
-        openBytes += record.getSerializedSize();
+    private long getOpenBytes() {
+        return metadataBytes + groupRecords.getByteCount();
+    }
+
+    /** Returns where the caller must write one group record. */
+    FieldWriter startRecord() {
         startLinger();
+        return groupRecords;
     }
 
     /** Saves the node's record, in the WAL and the store. */
@@ -159,7 +164,7 @@ public final class BatchWriter {
         MetadataWrite.Builder write = MetadataWrite.newBuilder().setKey(key);
         if (value != null) {
             write.setValue(value);
-            openBytes += value.size();
+            metadataBytes += value.size();
         }
         MetadataWrite built = write.build();
         records.addMetadataWrites(built);
@@ -195,13 +200,8 @@ public final class BatchWriter {
 
     /** Runs {@code action} once everything added so far is durable, and starts the sync in this iteration. */
     public void runAfterSync(Runnable action) {
-        runAfterSync(0, action);
-    }
-
-    /** Runs {@code action} once everything added so far is durable, and starts the sync within {@code delayNanos}. */
-    public void runAfterSync(long delayNanos, Runnable action) {
         syncActions.add(action);
-        dueNanos = delayNanos == 0 ? 0 : Math.min(dueNanos, runtime.getNowNanos() + delayNanos);
+        dueNanos = 0;
     }
 
     /** Runs {@code action} once everything added so far is durable, and lets the batch linger. */
@@ -231,17 +231,18 @@ public final class BatchWriter {
     /** Submits the open batch. Recovery needs no batch below {@code neededSequence} once its writes are durable. */
     public void submitBatch(long neededSequence) {
         long sequence = openSequence++;
-        long batchBytes = openBytes + BATCH_OVERHEAD_BYTES;
-        boolean hasVotes = records.getGroupRecordsCount() > 0 || records.getMetadataWritesCount() > 0;
+        long batchBytes = getOpenBytes() + BATCH_OVERHEAD_BYTES;
+        boolean hasVotes = groupRecords.getByteCount() > 0 || records.getMetadataWritesCount() > 0;
         List<Runnable> afterSync = syncActions;
         List<Runnable> afterWrite = writeActions;
         redoSequence = Math.max(redoSequence, Math.min(neededSequence, sequence + 1));
+        records.setEncodedRecords(groupRecords.takeBytes());
         StorageBatch batch = new StorageBatch(sequence, records.build(), writes, redoSequence);
         records = WalBatch.newBuilder();
         writes = new ArrayList<>();
         syncActions = new ArrayList<>();
         writeActions = new ArrayList<>();
-        openBytes = 0;
+        metadataBytes = 0;
         dueNanos = Long.MAX_VALUE;
 
         unwrittenBytes += batchBytes;

@@ -1,6 +1,7 @@
 package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.transaction.StoredMessages;
 import java.nio.ByteBuffer;
@@ -43,7 +44,7 @@ final class HeaderCache {
             return null;
         }
         return StoredMessages.parseMessage(
-                GroupHeader.parser(), ByteString.copyFrom(slotCopy, 2 + id.length, slotCopy[1]));
+                GroupHeader.parser(), UnsafeByteOperations.unsafeWrap(slotCopy, 2 + id.length, slotCopy[1]));
     }
 
     void putHeader(String groupId, ByteString header) {

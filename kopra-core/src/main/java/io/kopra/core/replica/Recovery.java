@@ -14,6 +14,7 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.transaction.StoredMessages;
+import io.kopra.core.wire.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -87,9 +88,10 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
             writes.add(new StoreWrite.Put(Table.METADATA, StoreKeys.NODE_RECORD, nodeRecord.toByteString()));
         }
         batch.getMetadataWritesList().forEach(write -> writes.add(BatchWriter.toStoreWrite(write)));
-        if (batch.getGroupRecordsCount() > 0) {
+        List<GroupRecord> records = RecordCodec.readRecords(batch);
+        if (!records.isEmpty()) {
             try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
-                batch.getGroupRecordsList().forEach(record -> replayRecord(snapshot, sequence, record));
+                records.forEach(record -> replayRecord(snapshot, sequence, record));
             }
         }
         for (int shard : batch.getDroppedShardsList()) {

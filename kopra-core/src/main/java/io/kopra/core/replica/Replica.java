@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.InvariantViolationError;
+import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Effects;
@@ -42,6 +43,12 @@ public final class Replica {
     private final String groupId;
     private final int shard;
     private final int site;
+    private @Nullable ByteString groupKey;
+
+    /** The result of {@link #computeWorkKinds} after the latest change. */
+    private int workKinds;
+
+    public ActiveGroups.@Nullable Slot firstSlot;
 
     Ballot promisedBallot = Ballots.NONE;
     Ballot acceptedBallot = Ballots.NONE;
@@ -111,7 +118,10 @@ public final class Replica {
     }
 
     public ByteString createGroupKey() {
-        return StoreKeys.createGroupKey(shard, groupId);
+        if (groupKey == null) {
+            groupKey = StoreKeys.createGroupKey(shard, groupId);
+        }
+        return groupKey;
     }
 
     public Ballot getPromisedBallot() {
@@ -258,6 +268,10 @@ public final class Replica {
 
     /** Returns the mask of {@link WorkKind}s that apply now. */
     public int getWorkKinds() {
+        return workKinds;
+    }
+
+    private int computeWorkKinds() {
         int kinds = hasRows && state.getOutboxMessageCount() > 0 ? WorkKind.OUTBOX.getMask() : 0;
         if (mark != null || needsRows()) {
             return kinds | WorkKind.BEHIND.getMask();
@@ -272,7 +286,19 @@ public final class Replica {
         return stablePosition < commitPosition ? kinds | WorkKind.RETAINED.getMask() : kinds;
     }
 
-    /** The only way in which the durable state changes, both live and in recovery. */
+    /** Has the effect of a record with only {@code accepted}. */
+    void applyAccept(Ballot ballot, long firstPosition, List<Entry> entries) {
+        acceptEntries(ballot, firstPosition, entries);
+        finishChange();
+    }
+
+    /** Has the effect of a record with only these positions. */
+    void applyProgress(long newCommitPosition, long newStablePosition, Effector effector) {
+        advancePositions(newCommitPosition, newStablePosition, effector);
+        finishChange();
+    }
+
+    /** Every change to the durable state is the effect of a record, which recovery repeats with this method. */
     void applyRecord(GroupRecord record, Effector effector) {
         if (record.hasPromisedBallot()) {
             raisePromise(record.getPromisedBallot());
@@ -296,24 +322,36 @@ public final class Replica {
             commitNextEntry(effector);
         }
         if (record.hasAccepted()) {
-            acceptEntries(record.getAccepted());
+            AcceptedEntries accepted = record.getAccepted();
+            acceptEntries(accepted.getBallot(), accepted.getFirstPosition(), accepted.getEntriesList());
         }
         if (record.hasCopiedTail()) {
-            replaceTail(record.getCopiedTail());
+            AcceptedEntries copied = record.getCopiedTail();
+            replaceTail(copied.getBallot(), copied.getFirstPosition(), copied.getEntriesList());
         }
-        while (commitPosition < record.getCommitPosition()) {
-            commitNextEntry(effector);
-        }
-        if (record.getStablePosition() > stablePosition) {
-            trimEntries(record.getStablePosition());
-        }
+        advancePositions(record.getCommitPosition(), record.getStablePosition(), effector);
         if (record.hasMark()) {
             raisePromise(record.getMark().getBallot());
             mark = mark == null ? record.getMark() : Ballots.selectHigherMark(mark, record.getMark());
         }
+        finishChange();
+    }
+
+    private void advancePositions(long newCommitPosition, long newStablePosition, Effector effector) {
+        while (commitPosition < newCommitPosition) {
+            commitNextEntry(effector);
+        }
+        if (newStablePosition > stablePosition) {
+            trimEntries(newStablePosition);
+        }
+    }
+
+    /** Updates what follows from the durable fields. */
+    void finishChange() {
         if (mark != null && accountsFor(mark.getBallot(), mark.getPosition())) {
             mark = null;
         }
+        workKinds = computeWorkKinds();
     }
 
     private void raisePromise(Ballot ballot) {
@@ -322,21 +360,19 @@ public final class Replica {
         }
     }
 
-    private void acceptEntries(AcceptedEntries accepted) {
-        if (Ballots.isHigher(promisedBallot, accepted.getBallot())) {
-            throw createViolation(
-                    "Accept is below the promise: round=" + accepted.getBallot().getRound());
+    private void acceptEntries(Ballot ballot, long firstPosition, List<Entry> entries) {
+        if (Ballots.isHigher(promisedBallot, ballot)) {
+            throw createViolation("Accept is below the promise: round=" + ballot.getRound());
         }
-        replaceTail(accepted);
+        replaceTail(ballot, firstPosition, entries);
     }
 
-    private void replaceTail(AcceptedEntries accepted) {
-        long firstPosition = accepted.getFirstPosition();
+    private void replaceTail(Ballot ballot, long firstPosition, List<Entry> entries) {
         if (firstPosition <= commitPosition || firstPosition > lastPosition + 1) {
             throw createViolation("Invalid accept: firstPosition=" + firstPosition);
         }
-        raisePromise(accepted.getBallot());
-        acceptedBallot = Ballots.isSame(promisedBallot, accepted.getBallot()) ? promisedBallot : accepted.getBallot();
+        raisePromise(ballot);
+        acceptedBallot = Ballots.isSame(promisedBallot, ballot) ? promisedBallot : ballot;
         if (heapEntries != null && firstPosition <= lastPosition) {
             heapEntries
                     .subList((int) (firstPosition - getFirstHeapPosition()), heapEntries.size())
@@ -344,8 +380,8 @@ public final class Replica {
             lastPosition = firstPosition - 1;
             storedValidEnd = Math.min(storedValidEnd, lastPosition);
         }
-        for (int index = 0; index < accepted.getEntriesCount(); index++) {
-            appendEntry(accepted.getEntries(index));
+        for (int index = 0; index < entries.size(); index++) {
+            appendEntry(entries.get(index));
         }
     }
 

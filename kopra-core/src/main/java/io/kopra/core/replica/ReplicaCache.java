@@ -13,6 +13,7 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.runtime.TicketQueue;
+import io.kopra.core.wire.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -57,6 +58,9 @@ public final class ReplicaCache {
 
     /** The replicas that {@link #evictIfCold} has chosen for the open batch. */
     private final List<Replica> coldReplicas = new ArrayList<>();
+
+    /** The replicas that were decoded from {@link #headers} in this iteration, and are not queued for eviction yet. */
+    private final List<Replica> decodedReplicas = new ArrayList<>();
 
     private final DirtyList dirtyReplicas = new DirtyList();
     private final HeaderCache headers;
@@ -117,7 +121,8 @@ public final class ReplicaCache {
             return null;
         }
         replica = ReplicaCodec.decodeReplica(header, groupId, topology.computeShard(groupId), topology.getSite());
-        insertReplica(replica);
+        registerReplica(replica);
+        decodedReplicas.add(replica);
         return replica;
     }
 
@@ -192,9 +197,25 @@ public final class ReplicaCache {
     }
 
     private void insertReplica(Replica replica) {
+        registerReplica(replica);
+        queueForEviction(replica, runtime.getNowNanos());
+    }
+
+    private void registerReplica(Replica replica) {
         replicas.put(replica.getGroupId(), replica);
         replica.isCold = replica.lastSequence <= batches.getAgedSequence();
-        queueForEviction(replica, runtime.getNowNanos());
+    }
+
+    /** Drops the replicas that only served one read, before they leave the processor's caches or survive a collection. */
+    private void sweepDecodedReplicas(long nowNanos) {
+        for (Replica replica : decodedReplicas) {
+            if (isEvictable(replica) && replica.activity == null) {
+                replicas.remove(replica.getGroupId(), replica);
+            } else {
+                queueForEviction(replica, nowNanos);
+            }
+        }
+        decodedReplicas.clear();
     }
 
     private void queueForEviction(Replica replica, long nowNanos) {
@@ -212,10 +233,32 @@ public final class ReplicaCache {
     /** Applies {@code record} to the replica, and appends it to the open batch. */
     public void logRecord(Replica replica, GroupRecord.Builder record) {
         GroupRecord built = record.setGroupId(replica.getGroupId()).build();
-        boolean wasBehind = WorkKind.BEHIND.isIn(replica.getWorkKinds());
+        int previousKinds = replica.getWorkKinds();
         replica.applyRecord(built, effector);
-        behindCounts[replica.getShard()] += Boolean.compare(WorkKind.BEHIND.isIn(replica.getWorkKinds()), wasBehind);
-        batches.appendRecord(built);
+        RecordCodec.writeRecord(batches.startRecord(), built);
+        finishRecord(replica, previousKinds);
+    }
+
+    /** Like {@link #logRecord}, for a vote that replaces the log from {@code firstPosition} on. */
+    public void logAccept(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries) {
+        int previousKinds = replica.getWorkKinds();
+        replica.applyAccept(ballot, firstPosition, entries);
+        RecordCodec.writeAccept(batches.startRecord(), replica.getGroupId(), ballot, firstPosition, entries);
+        finishRecord(replica, previousKinds);
+    }
+
+    /** Like {@link #logRecord}, for the commit and stable positions. */
+    public void logProgress(Replica replica, long commitPosition, long stablePosition) {
+        int previousKinds = replica.getWorkKinds();
+        replica.applyProgress(commitPosition, stablePosition, effector);
+        RecordCodec.writeProgress(batches.startRecord(), replica.getGroupId(), commitPosition, stablePosition);
+        finishRecord(replica, previousKinds);
+    }
+
+    private void finishRecord(Replica replica, int previousKinds) {
+        if (WorkKind.BEHIND.isIn(previousKinds ^ replica.getWorkKinds())) {
+            behindCounts[replica.getShard()] += WorkKind.BEHIND.isIn(previousKinds) ? -1 : 1;
+        }
         replica.lastSequence = batches.getOpenSequence();
         if (replica.dirtySequence == 0) {
             dirtyReplicas.addReplica(replica, replica.lastSequence);
@@ -345,7 +388,9 @@ public final class ReplicaCache {
      * @param neededSequence the first batch that the change list needs after a crash
      */
     public void finishBatch(long neededSequence) {
-        boolean isDue = batches.getDueNanos() <= runtime.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
+        boolean isDue = batches.getDueNanos() <= nowNanos;
+        sweepDecodedReplicas(nowNanos);
         evictReplicas(isDue);
         if (!isDue) {
             return;
@@ -426,11 +471,15 @@ public final class ReplicaCache {
     }
 
     private void finishEviction(Replica replica) {
-        if (isStored(replica) && !replica.isReferenced && !replica.isPinned() && !replica.isChanged) {
+        if (isEvictable(replica)) {
             replicas.remove(replica.getGroupId());
         } else {
             queueForEviction(replica, runtime.getNowNanos());
         }
+    }
+
+    private boolean isEvictable(Replica replica) {
+        return isStored(replica) && !replica.isReferenced && !replica.isPinned() && !replica.isChanged;
     }
 
     private boolean isStored(Replica replica) {

@@ -45,6 +45,7 @@ public final class ReplicaCodec {
         replica.hasRows = !header.getLacksRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
+        replica.finishChange();
         recordStored(replica);
         return replica;
     }

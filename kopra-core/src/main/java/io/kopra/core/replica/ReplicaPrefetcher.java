@@ -6,6 +6,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.RecordCodec;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class ReplicaPrefetcher {
 
     void loadReplicas(WalBatch batch) {
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
-            for (GroupRecord record : batch.getGroupRecordsList()) {
+            for (GroupRecord record : RecordCodec.readRecords(batch)) {
                 // Any other record usually follows one of these closely.
                 boolean startsWork = record.hasAccepted() || record.hasPromisedBallot() || record.hasMark();
                 String groupId = record.getGroupId();

@@ -7,10 +7,8 @@ import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.IndexedSet;
 import io.kopra.core.runtime.SiteSets;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** The admitted calls of a node. It bounds their memory, and ends each one that times out or has no majority. */
@@ -23,8 +21,8 @@ public final class CallTable {
 
     private final NodeContext context;
     private final Consumer<PendingCall> router;
-    private final Set<PendingCall> calls = new LinkedHashSet<>();
     private final SlowRequests slowRequests = new SlowRequests();
+    private final IndexedSet<PendingCall> calls = new IndexedSet<>();
     private long byteCount;
 
     public CallTable(NodeContext context, Consumer<PendingCall> router) {
@@ -35,15 +33,15 @@ public final class CallTable {
     public void admitCall(Call call, PendingCall.Origin origin, Consumer<Response> onResponse) {
         int shard = context.topology().computeShard(call.getRequest().getGroupId());
         PendingCall pending = new PendingCall(this, call, shard, origin, onResponse);
-        calls.add(pending);
+        calls.addElement(pending);
         byteCount += estimateBytes(pending);
         context.countEvent(EventCounts.Event.REQUESTS);
-        if ((calls.size() > 1
+        if ((calls.getSize() > 1
                         && byteCount > context.runtime().settings().capacity().maxBufferedBytes())
                 || context.replicas().isBacklogged()) {
             context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             pending.refuseForNodeOverload("Node %s has %d pending requests"
-                    .formatted(context.runtime().settings().nodeName(), calls.size()));
+                    .formatted(context.runtime().settings().nodeName(), calls.getSize()));
         } else {
             routeCall(pending);
         }
@@ -62,14 +60,14 @@ public final class CallTable {
     }
 
     void removeCall(PendingCall call) {
-        calls.remove(call);
+        calls.removeElement(call);
         byteCount -= estimateBytes(call);
     }
 
     /** Called once per tick. */
     public void expireCalls() {
         long nowNanos = context.getNowNanos();
-        for (PendingCall call : new ArrayList<>(calls)) {
+        for (PendingCall call : calls.copyElements()) {
             VoterSet voters = context.topology().findVotersIfVoting(call.getShard());
             if (voters != null && needsMajority(call) && !voters.hasLiveMajority()) {
                 failWithoutMajority(call, voters);

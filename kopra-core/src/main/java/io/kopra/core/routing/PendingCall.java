@@ -6,10 +6,11 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
+import io.kopra.core.runtime.IndexedSet;
 import java.util.function.Consumer;
 
 /** A request that has been admitted and not yet answered. The first response wins; later ones are ignored. */
-public final class PendingCall {
+public final class PendingCall extends IndexedSet.Element {
     private final CallTable table;
     private final Call call;
     private final Origin origin;

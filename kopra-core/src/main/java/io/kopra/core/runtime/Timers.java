@@ -1,16 +1,21 @@
 package io.kopra.core.runtime;
 
 import io.kopra.core.environment.Clock;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Deadlines of the event loop. A timer cannot be cancelled; its action checks whether it still applies. */
 public final class Timers {
-    private record Timer(long deadlineNanos, long order, Runnable action) {}
+    private record Timer(long deadlineNanos, long order, Runnable action) implements Comparable<Timer> {
+        @Override
+        public int compareTo(Timer other) {
+            return deadlineNanos == other.deadlineNanos
+                    ? Long.compare(order, other.order)
+                    : Long.compare(deadlineNanos, other.deadlineNanos);
+        }
+    }
 
     private final Clock clock;
-    private final PriorityQueue<Timer> timers =
-            new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNanos).thenComparingLong(Timer::order));
+    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private long nextOrder;
 
     public Timers(Clock clock) {

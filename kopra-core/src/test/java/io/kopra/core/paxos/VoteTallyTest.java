@@ -2,9 +2,11 @@ package io.kopra.core.paxos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.core.proto.Accepted;
+import io.kopra.core.replica.Ballots;
 import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.wire.Accepted;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VoteTallyTest {
@@ -12,10 +14,8 @@ class VoteTallyTest {
     private final VoteTally votes = new VoteTally(5, VoteTally.NO_POSITION);
 
     private void recordAccept(int site, long position, long nowNanos, int grantLeftMicros) {
-        Accepted accepted = Accepted.newBuilder()
-                .setPosition(position)
-                .addAllGrantLeftMicros(Collections.nCopies(5, grantLeftMicros))
-                .build();
+        Accepted accepted =
+                new Accepted("", Ballots.NONE, position, false, false, Collections.nCopies(5, grantLeftMicros));
         votes.recordAccepted(site, accepted, nowNanos);
     }
 
@@ -38,8 +38,7 @@ class VoteTallyTest {
     void countsMarkAsConfirmationButNotAsVote() {
         recordAccept(0, 1, 0, 100);
         recordAccept(1, 1, 0, 100);
-        votes.recordAccepted(
-                READER, Accepted.newBuilder().setPosition(1).setIsMark(true).build(), 0);
+        votes.recordAccepted(READER, new Accepted("", Ballots.NONE, 1, true, false, List.of()), 0);
         assertThat(computeDeadline(1)).isZero();
         assertThat(votes.getMajorityPosition()).isEqualTo(VoteTally.NO_POSITION);
     }

@@ -20,7 +20,7 @@ class RecoveryTest {
     private static final String GROUP_ID = "group";
     private static final long STORED_POSITION = 7;
     private static final WalBatch PROMISE = WalBatch.newBuilder()
-            .addGroupRecords(GroupRecord.newBuilder()
+            .addFormat1Records(GroupRecord.newBuilder()
                     .setGroupId(GROUP_ID)
                     .setPromisedBallot(Ballot.newBuilder().setRound(1)))
             .build();

@@ -16,10 +16,13 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.RecordCodec;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.verify.simulation.check.OffsetChecker;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.Messages;
 import io.kopra.verify.simulation.cluster.Scheduler;
 import io.kopra.verify.simulation.cluster.SeededRandom;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
@@ -61,15 +64,16 @@ final class LivenessChecker {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
-                if (!frame.getGroupMessagesList().stream().allMatch(GroupMessage::hasScrub)) {
-                    recordActivity(frame.getGroupMessages(0).getGroupId());
-                }
+                ReplicaMessage.decodeMessages(frame).stream()
+                        .filter(message -> Messages.classifyMessage(message) != GroupMessage.KindCase.SCRUB)
+                        .findFirst()
+                        .ifPresent(message -> recordActivity(message.groupId()));
             }
 
             // With one site, a group's messages stay inside its node, and only the WAL shows them.
             @Override
             public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
-                records.getGroupRecordsList().forEach(record -> recordActivity(record.getGroupId()));
+                RecordCodec.readRecords(records).forEach(record -> recordActivity(record.getGroupId()));
             }
         });
     }

@@ -1,7 +1,5 @@
 package io.kopra.verify.simulation;
 
-import com.google.protobuf.MessageOrBuilder;
-import com.google.protobuf.TextFormat;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -9,6 +7,8 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Route;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.RecordCodec;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -36,11 +36,8 @@ final class Trace implements ClusterObserver {
     }
 
     /** Returns one line, with each ballot as round.site.incarnation, and without binary or long strings. */
-    static String formatMessage(MessageOrBuilder message) {
-        String text = TextFormat.printer()
-                .emittingSingleLine(true)
-                .printToString(message)
-                .strip();
+    static String formatMessage(Object message) {
+        String text = message.toString().replaceAll("\\s+", " ").strip();
         text = LONG_STRING
                 .matcher(text)
                 .replaceAll(match -> match.group().length() > MAX_STRING_LENGTH
@@ -71,7 +68,7 @@ final class Trace implements ClusterObserver {
 
     @Override
     public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
-        for (GroupRecord record : records.getGroupRecordsList()) {
+        for (GroupRecord record : RecordCodec.readRecords(records)) {
             printMessage(record.getGroupId(), "%s syncs batch %d".formatted(machine, sequence), record);
         }
     }
@@ -101,7 +98,7 @@ final class Trace implements ClusterObserver {
 
     private void printFrame(String event, Frame frame) {
         String routedEvent = frame.getRoute() == Route.DIRECT ? event : event + " " + frame.getRoute();
-        frame.getGroupMessagesList().forEach(message -> printMessage(message.getGroupId(), routedEvent, message));
+        ReplicaMessage.decodeMessages(frame).forEach(message -> printMessage(message.groupId(), routedEvent, message));
         for (NodeMessage message : frame.getNodeMessagesList()) {
             boolean listsGroup = message.getLeaseReply().getChanges().getChangesList().stream()
                     .anyMatch(change -> change.getGroupId().equals(groupId));
@@ -114,7 +111,7 @@ final class Trace implements ClusterObserver {
         }
     }
 
-    private void printMessage(String messageGroupId, String event, MessageOrBuilder message) {
+    private void printMessage(String messageGroupId, String event, Object message) {
         if (groupId.equals(messageGroupId) || groupId.equals(ALL_TRAFFIC)) {
             onNotice(event + ": " + formatMessage(message));
         }

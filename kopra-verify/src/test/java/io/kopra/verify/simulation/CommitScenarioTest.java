@@ -46,7 +46,7 @@ class CommitScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void resolvesEntryThatReachedSomeVotersBeforeItsLeaderDied(int voterCount) {
-        Runnable heal = script.dropMessages(sent -> sent.message().hasAccepted() || sent.receiverSite() >= voterCount);
+        Runnable heal = script.dropMessages(sent -> sent.isAccepted() || sent.receiverSite() >= voterCount);
         PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
         script.runFor(ROUND_TRIP_NANOS);
         Runnable restart = script.getMachine(A).cutPower();
@@ -196,7 +196,7 @@ class CommitScenarioTest {
                         .getError()
                         .getCode())
                 .isEqualTo(ErrorCode.NO_MAJORITY);
-        assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasAccept());
+        assertThat(script.sentMessages).noneMatch(sent -> sent.isAccept());
         heal.run();
         script.auditCluster();
         assertThat(script.readCount(GROUP_ID, A)).isZero();

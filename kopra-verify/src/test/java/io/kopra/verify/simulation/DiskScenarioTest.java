@@ -89,7 +89,7 @@ class DiskScenarioTest {
         script.submit(A, script.createWrite(GROUP_ID));
         script.runUntil(() -> script.getMachine(B).getStatus() == null);
         assertThat(script.sentMessages)
-                .anyMatch(sent -> sent.receiverSite() == B && sent.message().hasAccept())
+                .anyMatch(sent -> sent.receiverSite() == B && sent.isAccept())
                 .noneMatch(sent -> sent.senderSite() == B);
         script.auditCluster();
     }

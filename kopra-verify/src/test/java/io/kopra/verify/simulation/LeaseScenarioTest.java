@@ -14,6 +14,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.wire.Accepted;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.workload.Ledger;
 import java.util.List;
@@ -134,11 +135,11 @@ class LeaseScenarioTest {
         script.sentMessages.clear();
         commitWhileReadingAt(B);
         assertThat(script.sentMessages.stream()
-                        .filter(sent -> sent.senderSite() == C && sent.message().hasAccepted())
+                        .filter(sent -> sent.senderSite() == C && sent.isAccepted())
                         .findFirst())
-                .hasValueSatisfying(
-                        sent -> assertThat(sent.message().getAccepted().getGrantLeftMicros(B) * 1000L)
-                                .isGreaterThan(LEASE_NANOS * 3 / 4));
+                .hasValueSatisfying(sent -> assertThat(
+                                ((Accepted) sent.body()).grantLeftMicros().get(B) * 1000L)
+                        .isGreaterThan(LEASE_NANOS * 3 / 4));
         heal.run();
     }
 
@@ -185,9 +186,8 @@ class LeaseScenarioTest {
     void majorityQueryRanksALongTailOfAnOldBallotBelowANewerBallot() {
         Runnable healTail = script.dropMessages(sent -> sent.senderSite() == A && sent.receiverSite() != E);
         IntStream.range(0, 5).forEach(_ -> script.submit(A, script.createWrite(GROUP_ID)));
-        script.runUntil(() -> script.sentMessages.stream()
-                .anyMatch(sent ->
-                        sent.senderSite() == E && sent.message().getAccepted().getPosition() == 6));
+        script.runUntil(
+                () -> script.sentMessages.stream().anyMatch(sent -> sent.senderSite() == E && sent.isAcceptedAt(6)));
         Runnable healE = script.dropMessages(
                 sent -> sent.receiverSite() == E && !sent.message().hasPositionQuery());
         Runnable healA = script.isolateSites(A);

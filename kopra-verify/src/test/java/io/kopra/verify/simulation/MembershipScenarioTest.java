@@ -21,6 +21,7 @@ import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
+import io.kopra.core.wire.Accept;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -120,8 +121,9 @@ class MembershipScenarioTest {
         Runnable deliverMessages =
                 script.dropMessages(sent -> sent.message().getGroupId().equals(GROUP_ID)
                         && (sent.receiverSite() >= D
-                                || !(sent.message().hasAccepted()
-                                        || sent.message().getAccept().getEntriesCount() > 0)));
+                                || !(sent.isAccepted()
+                                        || (sent.body() instanceof Accept accept
+                                                && !accept.entries().isEmpty()))));
         script.commitWrite(A);
         script.getMachine(A).cutPower();
         wipeAndRebuild(C);

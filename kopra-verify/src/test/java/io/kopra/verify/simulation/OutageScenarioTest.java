@@ -19,6 +19,7 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.cluster.LinkRule;
+import io.kopra.verify.simulation.cluster.Messages;
 import io.kopra.verify.simulation.workload.Action;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,7 +155,8 @@ class OutageScenarioTest {
         // Either message would start a repair before the write.
         Runnable releaseBacklog = script.addRule(transmission -> {
             transmission.dropNodeMessages(NodeMessage.KindCase.BACKLOG_PAGE);
-            transmission.dropGroupMessages(GroupMessage::hasAppliedQuery);
+            transmission.dropGroupMessages(
+                    message -> Messages.classifyMessage(message) == GroupMessage.KindCase.APPLIED_QUERY);
         });
         heal.run();
         script.runFor(2 * LEASE_NANOS);
@@ -162,9 +164,7 @@ class OutageScenarioTest {
         long position = script.commitWrite(A);
         script.runFor(ROUND_TRIP_NANOS);
         assertThat(script.getCounter(C, "fetches")).isZero();
-        assertThat(script.sentMessages)
-                .anyMatch(sent ->
-                        sent.senderSite() == C && sent.message().getAccepted().getPosition() == position);
+        assertThat(script.sentMessages).anyMatch(sent -> sent.senderSite() == C && sent.isAcceptedAt(position));
         releaseBacklog.run();
         script.auditCluster();
     }
@@ -284,7 +284,8 @@ class OutageScenarioTest {
         script.runFor(2 * LEASE_NANOS);
         script.addRule(transmission -> {
             transmission.dropNodeMessages(NodeMessage.KindCase.BACKLOG_PAGE);
-            transmission.dropGroupMessages(GroupMessage::hasAppliedQuery);
+            transmission.dropGroupMessages(
+                    message -> Messages.classifyMessage(message) == GroupMessage.KindCase.APPLIED_QUERY);
         });
         heal.run();
         script.runFor(2 * LEASE_NANOS);

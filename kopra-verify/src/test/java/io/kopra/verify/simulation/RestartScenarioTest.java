@@ -161,8 +161,8 @@ class RestartScenarioTest {
         script.submit(A, script.createWrite("other"));
         script.runFor(ROUND_TRIP_NANOS / 10);
         script.submit(A, script.createWrite(GROUP_ID));
-        script.runUntil(() -> script.sentMessages.stream()
-                .anyMatch(sent -> sent.receiverSite() == E && sent.message().hasAccept()));
+        script.runUntil(
+                () -> script.sentMessages.stream().anyMatch(sent -> sent.receiverSite() == E && sent.isAccept()));
         script.runFor(ROUND_TRIP_NANOS / 10);
         Runnable restart = script.getMachine(A).killProcess();
         resumeSync.run();

@@ -14,6 +14,10 @@ import io.kopra.core.NodeSettings.ReadPolicy;
 import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.storage.wal.WalSettings;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
@@ -49,7 +53,26 @@ final class ScriptedCluster {
 
     private static final long TIMEOUT_NANOS = 10 * LEASE_NANOS;
 
-    record SentMessage(int senderSite, int receiverSite, GroupMessage message) {}
+    record SentMessage(int senderSite, int receiverSite, ReplicaMessage body) {
+        /** Returns the content of a control message, or else only the group id. */
+        GroupMessage message() {
+            return body instanceof ControlMessage control
+                    ? control.content()
+                    : GroupMessage.newBuilder().setGroupId(body.groupId()).build();
+        }
+
+        boolean isAccept() {
+            return body instanceof Accept;
+        }
+
+        boolean isAccepted() {
+            return body instanceof Accepted;
+        }
+
+        boolean isAcceptedAt(long position) {
+            return body instanceof Accepted accepted && accepted.position() == position;
+        }
+    }
 
     /** A request whose response may not have arrived. */
     final class PendingResponse {
@@ -89,7 +112,7 @@ final class ScriptedCluster {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
-                frame.getGroupMessagesList()
+                ReplicaMessage.decodeMessages(frame)
                         .forEach(message ->
                                 sentMessages.add(new SentMessage(sender.getSite(), receiver.getSite(), message)));
             }

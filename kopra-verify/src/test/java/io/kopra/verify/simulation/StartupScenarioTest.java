@@ -1,5 +1,10 @@
 package io.kopra.verify.simulation;
 
+import io.kopra.core.wire.RecordCodec;
+
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.ReplicaMessage;
+
 import static io.kopra.verify.simulation.ScriptedCluster.A;
 import static io.kopra.verify.simulation.ScriptedCluster.B;
 import static io.kopra.verify.simulation.ScriptedCluster.C;
@@ -249,7 +254,7 @@ class StartupScenarioTest {
         PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
         Runnable reveal = script.addRule(transmission -> {
             if (transmission.getSender().getSite() == A
-                    && !transmission.containsGroupMessage(GroupMessage.KindCase.ACCEPT)) {
+                    && !transmission.containsGroupMessage(ReplicaMessage.Kind.ACCEPT)) {
                 transmission.dropFrame();
             }
         });
@@ -326,7 +331,7 @@ class StartupScenarioTest {
         script.cluster.addObserver(new ClusterObserver() {
             @Override
             public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
-                records.getGroupRecordsList().stream()
+                RecordCodec.readRecords(records).stream()
                         .filter(record -> machine.getSite() == C && record.hasAccepted())
                         .map(GroupRecord::getAccepted)
                         .forEach(accepted -> sequencesByPosition.putIfAbsent(
@@ -335,10 +340,10 @@ class StartupScenarioTest {
 
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
-                frame.getGroupMessagesList().stream()
-                        .filter(message -> sender.getSite() == C && message.hasAccepted())
+                ReplicaMessage.decodeMessages(frame).stream()
+                        .filter(message -> sender.getSite() == C && message instanceof Accepted)
                         .map(message -> sequencesByPosition.getOrDefault(
-                                message.getAccepted().getPosition(), Long.MAX_VALUE))
+                                ((Accepted) message).position(), Long.MAX_VALUE))
                         .forEach(sequence -> margins.add(frame.getSyncedSequence() - sequence));
             }
         });
@@ -405,8 +410,8 @@ class StartupScenarioTest {
     }
 
     private void awaitVote(int site) {
-        script.runUntil(() -> script.sentMessages.stream()
-                .anyMatch(sent -> sent.senderSite() == site && sent.message().hasAccepted()));
+        script.runUntil(
+                () -> script.sentMessages.stream().anyMatch(sent -> sent.senderSite() == site && sent.isAccepted()));
     }
 
     private void awaitRunning(int site) {

@@ -5,12 +5,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.kopra.api.proto.Shard;
 import io.kopra.core.membership.ShardRecords;
-import io.kopra.core.proto.Accepted;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.Committed;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.ReplicaMessage;
+import io.kopra.core.wire.Settled;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -123,9 +129,19 @@ final class ConsensusChecker {
     }
 
     /** Checks that a message promises nothing that its sender could forget. */
-    void checkSentMessage(int memberId, GroupMessage message) {
+    void checkSentMessage(int memberId, ReplicaMessage message) {
         withdrawLostVotes(memberId);
         VoterImage voter = getVoter(memberId);
+        switch (message) {
+            case Accepted accepted -> checkReceipt(memberId, accepted);
+            case Accept accept -> announcePosition(accept.commitPosition(), voter.name);
+            case Committed committed -> announcePosition(committed.position(), voter.name);
+            case ControlMessage control -> checkControlMessage(voter, control.content());
+            case Applied _, Settled _ -> {}
+        }
+    }
+
+    private void checkControlMessage(VoterImage voter, GroupMessage message) {
         switch (message.getKindCase()) {
             case PROMISE ->
                 requireTrue(
@@ -137,9 +153,6 @@ final class ConsensusChecker {
                         "%s promises round %d, which is not durable",
                         voter.name,
                         message.getPromise().getBallot().getRound());
-            case ACCEPTED -> checkReceipt(memberId, message.getAccepted());
-            case ACCEPT -> announcePosition(message.getAccept().getCommitPosition(), voter.name);
-            case COMMITTED -> announcePosition(message.getCommitted().getPosition(), voter.name);
             case LEARN -> announcePosition(message.getLearn().getCommitPosition(), voter.name);
             default -> {}
         }
@@ -147,19 +160,19 @@ final class ConsensusChecker {
 
     private void checkReceipt(int memberId, Accepted receipt) {
         VoterImage voter = getVoter(memberId);
-        long position = receipt.getPosition();
-        commitRule.recordMark(epochs.getSite(memberId), receipt.getBallot(), position);
-        boolean isDurable = receipt.getIsMark()
-                ? voter.coversPosition(receipt.getBallot(), position)
-                : Math.max(getVotes(receipt.getBallot()).getPosition(memberId), voter.commitPosition) >= position;
+        long position = receipt.position();
+        commitRule.recordMark(epochs.getSite(memberId), receipt.ballot(), position);
+        boolean isDurable = receipt.isMark()
+                ? voter.coversPosition(receipt.ballot(), position)
+                : Math.max(getVotes(receipt.ballot()).getPosition(memberId), voter.commitPosition) >= position;
         requireTrue(
                 isDurable,
                 "vote before sync",
                 "%s acknowledges position %d in round %d (isMark=%s), which is not durable",
                 voter.name,
                 position,
-                receipt.getBallot().getRound(),
-                receipt.getIsMark());
+                receipt.ballot().getRound(),
+                receipt.isMark());
     }
 
     private void commitEntry(int memberId, @Nullable Entry entry) {

@@ -7,12 +7,13 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.client.CommitOutcome;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Route;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.RecordCodec;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.MembershipHistory;
@@ -60,7 +61,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         int memberId = machine.getData().getMemberId();
         List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));
-        for (GroupRecord record : records.getGroupRecordsList()) {
+        for (GroupRecord record : RecordCodec.readRecords(records)) {
             ConsensusChecker consensus = getChecks(record.getGroupId()).consensus;
             consensus.saveImage(memberId, sequence);
             consensus.checkDurableRecord(memberId, record);
@@ -101,8 +102,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         if (frame.getRoute() != Route.FROM_RELAY) {
             grantTracker.recordFrame(sender, frame);
-            for (GroupMessage message : frame.getGroupMessagesList()) {
-                getChecks(message.getGroupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
+            for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
+                getChecks(message.groupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
             }
         }
     }

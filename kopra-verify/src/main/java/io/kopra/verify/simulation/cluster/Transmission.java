@@ -1,8 +1,8 @@
 package io.kopra.verify.simulation.cluster;
 
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.wire.ReplicaMessage;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -51,15 +51,10 @@ public final class Transmission {
     }
 
     /** Removes the matching messages, as if they had been in a lost frame of their own. */
-    public void dropGroupMessages(Predicate<GroupMessage> isDropped) {
-        if (frame.getGroupMessagesList().stream().anyMatch(isDropped)) {
-            List<GroupMessage> keptMessages = frame.getGroupMessagesList().stream()
-                    .filter(isDropped.negate())
-                    .toList();
-            frame = frame.toBuilder()
-                    .clearGroupMessages()
-                    .addAllGroupMessages(keptMessages)
-                    .build();
+    public void dropGroupMessages(Predicate<ReplicaMessage> isDropped) {
+        List<ReplicaMessage> messages = ReplicaMessage.decodeMessages(frame);
+        if (messages.removeIf(isDropped)) {
+            frame = Messages.replaceMessages(frame, messages).build();
         }
     }
 
@@ -73,8 +68,10 @@ public final class Transmission {
                 .build();
     }
 
-    public boolean containsGroupMessage(GroupMessage.KindCase kind) {
-        return frame.getGroupMessagesList().stream().anyMatch(message -> message.getKindCase() == kind);
+    public boolean containsGroupMessage(Enum<?> kind) {
+        return ReplicaMessage.decodeMessages(frame).stream()
+                .map(Messages::classifyMessage)
+                .anyMatch(kind::equals);
     }
 
     public boolean containsNodeMessage(NodeMessage.KindCase kind) {

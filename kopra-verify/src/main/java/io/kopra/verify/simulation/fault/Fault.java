@@ -1,6 +1,7 @@
 package io.kopra.verify.simulation.fault;
 
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.SeededRandom;
@@ -78,18 +79,18 @@ public final class Fault {
 
     /** Passes the next machine that sends a message of a randomly chosen kind to {@code action}. */
     void awaitSender(Consumer<Machine> action) {
-        GroupMessage.KindCase kind = random.drawElement(List.of(
+        Enum<?> kind = random.drawElement(List.<Enum<?>>of(
                 GroupMessage.KindCase.PREPARE,
                 GroupMessage.KindCase.PROMISE,
-                GroupMessage.KindCase.ACCEPT,
-                GroupMessage.KindCase.ACCEPTED,
-                GroupMessage.KindCase.COMMITTED,
+                ReplicaMessage.Kind.ACCEPT,
+                ReplicaMessage.Kind.ACCEPTED,
+                ReplicaMessage.Kind.COMMITTED,
                 GroupMessage.KindCase.SNAPSHOT_REQUEST,
                 GroupMessage.KindCase.LEARN));
         awaitSender(kind, action);
     }
 
-    void awaitSender(GroupMessage.KindCase kind, Consumer<Machine> action) {
+    void awaitSender(Enum<?> kind, Consumer<Machine> action) {
         addRule(new LinkRule() {
             private boolean hasFired;
 

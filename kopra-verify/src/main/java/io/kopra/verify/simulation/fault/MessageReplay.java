@@ -3,8 +3,11 @@ package io.kopra.verify.simulation.fault;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Route;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.Messages;
 import io.kopra.verify.simulation.cluster.Transmission;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +23,7 @@ final class MessageReplay implements LinkRule {
 
     private record Target(Machine receiver, String groupId) {}
 
-    private record KeptMessage(Frame frame, GroupMessage message) {}
+    private record KeptMessage(Frame frame, ReplicaMessage message) {}
 
     private final Fault fault;
     private final Map<Target, List<KeptMessage>> keptMessages = new HashMap<>();
@@ -37,36 +40,35 @@ final class MessageReplay implements LinkRule {
         if (frame.getRoute() != Route.DIRECT) {
             return; // A relay sends a repeated frame on, which would start the next repetition.
         }
-        for (GroupMessage message : frame.getGroupMessagesList()) {
+        for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
             List<KeptMessage> kept = getKeptMessages(transmission.getReceiver(), message);
             if (kept.size() == MAX_KEPT_MESSAGES) {
                 kept.removeFirst();
             }
             kept.add(new KeptMessage(frame, message));
-            if (message.hasPrepare() || (message.hasAccept() && fault.random.drawChance(0.02))) {
+            if (Messages.classifyMessage(message) == GroupMessage.KindCase.PREPARE
+                    || (message instanceof Accept && fault.random.drawChance(0.02))) {
                 replayMessages(transmission.getSender(), message);
             }
         }
-        if (frame.getGroupMessagesCount() > 0 && fault.random.drawChance(lossProbability)) {
+        if (!frame.getReplicaMessages().isEmpty() && fault.random.drawChance(lossProbability)) {
             transmission.dropGroupMessages(_ -> true);
         }
     }
 
-    private void replayMessages(Machine receiver, GroupMessage trigger) {
+    private void replayMessages(Machine receiver, ReplicaMessage trigger) {
         long maxDelayNanos = 3 * fault.cluster.getSettings().latency().maxRoundTripNanos();
         for (KeptMessage kept : getKeptMessages(receiver, trigger)) {
             if (fault.random.drawChance(0.3)) {
-                Frame frame = kept.frame.toBuilder()
+                Frame frame = Messages.replaceMessages(kept.frame, List.of(kept.message))
                         .clearNodeMessages()
-                        .clearGroupMessages()
-                        .addGroupMessages(kept.message)
                         .build();
                 fault.scheduleAfter(fault.random.nextLong(maxDelayNanos), () -> receiver.deliverFrame(frame));
             }
         }
     }
 
-    private List<KeptMessage> getKeptMessages(Machine receiver, GroupMessage message) {
-        return keptMessages.computeIfAbsent(new Target(receiver, message.getGroupId()), _ -> new ArrayList<>());
+    private List<KeptMessage> getKeptMessages(Machine receiver, ReplicaMessage message) {
+        return keptMessages.computeIfAbsent(new Target(receiver, message.groupId()), _ -> new ArrayList<>());
     }
 }

@@ -1,9 +1,9 @@
 package io.kopra.verify.simulation.fault;
 
-import io.kopra.core.proto.GroupMessage;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
+import io.kopra.verify.simulation.cluster.Messages;
 import io.kopra.verify.simulation.cluster.Transmission;
 import java.util.List;
 import java.util.StringJoiner;
@@ -56,14 +56,13 @@ final class NetworkFaults {
 
     /** Loses some kinds of group messages while heartbeats and leases pass, so that no node is suspected. */
     static void loseMessageKinds(Fault fault) {
-        List<GroupMessage.KindCase> allKinds = List.of(GroupMessage.KindCase.values());
-        List<GroupMessage.KindCase> kinds =
-                fault.random.drawElements(allKinds, fault.random.nextInt(3, allKinds.size()));
+        List<Enum<?>> kinds =
+                fault.random.drawElements(Messages.ALL_KINDS, fault.random.nextInt(3, Messages.ALL_KINDS.size()));
         BiPredicate<Machine, Machine> isAffected = drawLinks(fault);
         fault.reportNotice("loses " + kinds);
         fault.addRule(transmission -> {
             if (isAffected.test(transmission.getSender(), transmission.getReceiver())) {
-                transmission.dropGroupMessages(message -> kinds.contains(message.getKindCase()));
+                transmission.dropGroupMessages(message -> kinds.contains(Messages.classifyMessage(message)));
             }
         });
     }

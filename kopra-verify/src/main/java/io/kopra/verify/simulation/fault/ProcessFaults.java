@@ -1,6 +1,6 @@
 package io.kopra.verify.simulation.fault;
 
-import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
 import java.time.Duration;
@@ -53,7 +53,7 @@ final class ProcessFaults {
 
     /** Restarts a leader whose last entries are only at the other voters. Half of the time, one of those syncs late. */
     static void cutLeaderPowerBeforeSync(Fault fault) {
-        fault.awaitSender(GroupMessage.KindCase.ACCEPT, leader -> {
+        fault.awaitSender(ReplicaMessage.Kind.ACCEPT, leader -> {
             Fault unsyncedPeriod = fault.createPart();
             unsyncedPeriod.addUndoAction(leader.getHardware().hungSync.addHold());
             if (fault.random.nextBoolean()) {
@@ -71,7 +71,7 @@ final class ProcessFaults {
     static void churnLeaders(Fault fault) {
         fault.extendToEndOfPhase();
         Fault round = fault.createPart();
-        round.awaitSender(GroupMessage.KindCase.ACCEPT, leader -> {
+        round.awaitSender(ReplicaMessage.Kind.ACCEPT, leader -> {
             List<Machine> machines = fault.cluster.getMachines();
             List<Machine> reached = fault.random.drawElements(machines, fault.random.nextInt(machines.size()));
             round.addRule(transmission -> {

@@ -6,13 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Shard;
-import io.kopra.core.proto.Accepted;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Promise;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.Committed;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.ReplicaMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,11 +45,7 @@ class ConsensusCheckerTest {
         assertViolates("commit without majority", () -> commitFirstPosition(0));
         assertViolates(
                 "commit without majority",
-                () -> checker.checkSentMessage(
-                        0,
-                        GroupMessage.newBuilder()
-                                .setCommitted(Mark.newBuilder().setPosition(1))
-                                .build()));
+                () -> checker.checkSentMessage(0, new Committed("", Ballot.getDefaultInstance(), 1)));
     }
 
     @Test
@@ -88,13 +86,13 @@ class ConsensusCheckerTest {
 
     @Test
     void rejectsVotesAndReceiptsThatAreNotDurable() {
-        Accepted.Builder receipt =
-                Accepted.newBuilder().setBallot(createBallot(1)).setPosition(1);
-        for (GroupMessage.Builder message : List.of(
-                GroupMessage.newBuilder().setPromise(Promise.newBuilder().setBallot(createBallot(1))),
-                GroupMessage.newBuilder().setAccepted(receipt),
-                GroupMessage.newBuilder().setAccepted(receipt.setIsMark(true)))) {
-            assertViolates("vote before sync", () -> checker.checkSentMessage(0, message.build()));
+        for (ReplicaMessage message : List.of(
+                new ControlMessage(GroupMessage.newBuilder()
+                        .setPromise(Promise.newBuilder().setBallot(createBallot(1)))
+                        .build()),
+                new Accepted("", createBallot(1), 1, false, false, List.of()),
+                new Accepted("", createBallot(1), 1, true, false, List.of()))) {
+            assertViolates("vote before sync", () -> checker.checkSentMessage(0, message));
         }
     }
 

@@ -276,7 +276,7 @@ class HistoryCheckTest {
     private void chooseEffects(List<Mutation> mutations) {
         long position = checker.getChosenPosition(GROUP_ID) + 1;
         WalBatch.Builder batch = WalBatch.newBuilder();
-        batch.addGroupRecordsBuilder()
+        batch.addFormat1RecordsBuilder()
                 .setGroupId(GROUP_ID)
                 .getAcceptedBuilder()
                 .setFirstPosition(position)

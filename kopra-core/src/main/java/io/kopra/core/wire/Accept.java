@@ -1,0 +1,74 @@
+package io.kopra.core.wire;
+
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's log from {@code firstPosition} to its end. A reader that cannot append it marks the group instead, so an
+ * accept without entries is also an invalidation.
+ *
+ * @param readerSites every site that is a reader at any position from {@code commitPosition} on
+ * @param skippedSites the witnesses that do not get this message. Change lists for them omit it.
+ * @param usesDiskReserve too few voters have free disk space, so those without must accept as well
+ * @param stableState present if everything before {@code firstPosition} is stable, so that a witness can skip to there
+ */
+public record Accept(
+        String groupId,
+        Ballot ballot,
+        long firstPosition,
+        List<Entry> entries,
+        long commitPosition,
+        long stablePosition,
+        int readerSites,
+        int skippedSites,
+        boolean usesDiskReserve,
+        @Nullable GroupState stableState)
+        implements ReplicaMessage {
+    @Override
+    public Kind getKind() {
+        return Kind.ACCEPT;
+    }
+
+    @Override
+    public int getPayloadBytes() {
+        int byteCount = 0;
+        for (Entry entry : entries) {
+            byteCount += entry.getSerializedSize();
+        }
+        return byteCount;
+    }
+
+    @Override
+    public void writeFields(FieldWriter output) {
+        output.writeString(groupId)
+                .writeMessage(ballot)
+                .writeLong(firstPosition)
+                .writeMessages(entries)
+                .writeLong(commitPosition)
+                .writeLong(stablePosition)
+                .writeInt(readerSites)
+                .writeInt(skippedSites)
+                .writeBoolean(usesDiskReserve)
+                .writeBoolean(stableState != null);
+        if (stableState != null) {
+            output.writeMessage(stableState);
+        }
+    }
+
+    static Accept readFields(FieldReader input) {
+        return new Accept(
+                input.readString(),
+                input.readMessage(Ballot.parser()),
+                input.readLong(),
+                input.readMessages(Entry.parser()),
+                input.readLong(),
+                input.readLong(),
+                input.readInt(),
+                input.readInt(),
+                input.readBoolean(),
+                input.readBoolean() ? input.readMessage(GroupState.parser()) : null);
+    }
+}

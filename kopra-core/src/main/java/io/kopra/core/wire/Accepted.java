@@ -1,0 +1,45 @@
+package io.kopra.core.wire;
+
+import io.kopra.core.proto.Ballot;
+import java.util.List;
+
+/**
+ * The sender has durably accepted the log of {@code ballot} through {@code position}.
+ *
+ * @param isMark the sender durably marked the position and did not accept it: a receipt, but not a vote
+ * @param hasServedRead the sender served a local read since its previous receipt
+ * @param grantLeftMicros by site, the time left on the sender's grants. Empty if the leader is the only reader.
+ */
+public record Accepted(
+        String groupId,
+        Ballot ballot,
+        long position,
+        boolean isMark,
+        boolean hasServedRead,
+        List<Integer> grantLeftMicros)
+        implements ReplicaMessage {
+    @Override
+    public Kind getKind() {
+        return Kind.ACCEPTED;
+    }
+
+    @Override
+    public void writeFields(FieldWriter output) {
+        output.writeString(groupId)
+                .writeMessage(ballot)
+                .writeLong(position)
+                .writeBoolean(isMark)
+                .writeBoolean(hasServedRead)
+                .writeInts(grantLeftMicros);
+    }
+
+    static Accepted readFields(FieldReader input) {
+        return new Accepted(
+                input.readString(),
+                input.readMessage(Ballot.parser()),
+                input.readLong(),
+                input.readBoolean(),
+                input.readBoolean(),
+                input.readInts());
+    }
+}

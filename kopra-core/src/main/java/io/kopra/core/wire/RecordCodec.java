@@ -1,0 +1,69 @@
+package io.kopra.core.wire;
+
+import io.kopra.core.InvariantViolationError;
+import io.kopra.core.proto.AcceptedEntries;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.WalBatch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The encoding of {@code WalBatch.encoded_records}. docs/storage.md describes it. */
+public final class RecordCodec {
+    private static final int GENERAL = 0;
+    private static final int ACCEPT = 1;
+    private static final int PROGRESS = 2;
+
+    private RecordCodec() {}
+
+    public static void writeRecord(FieldWriter output, GroupRecord record) {
+        output.writeInt(GENERAL).writeMessage(record);
+    }
+
+    /** Writes a record that has only {@code accepted}. */
+    public static void writeAccept(
+            FieldWriter output, String groupId, Ballot ballot, long firstPosition, List<Entry> entries) {
+        output.writeInt(ACCEPT)
+                .writeString(groupId)
+                .writeMessage(ballot)
+                .writeLong(firstPosition)
+                .writeMessages(entries);
+    }
+
+    /** Writes a record that has only the two positions. */
+    public static void writeProgress(FieldWriter output, String groupId, long commitPosition, long stablePosition) {
+        output.writeInt(PROGRESS).writeString(groupId).writeLong(commitPosition).writeLong(stablePosition);
+    }
+
+    /** Returns the group records of a batch in either data format, in order. */
+    public static List<GroupRecord> readRecords(WalBatch batch) {
+        List<GroupRecord> records = new ArrayList<>(batch.getFormat1RecordsList());
+        for (FieldReader input = new FieldReader(batch.getEncodedRecords()); input.hasNext(); ) {
+            records.add(readRecord(input));
+        }
+        return records;
+    }
+
+    private static GroupRecord readRecord(FieldReader input) {
+        int kind = input.readInt();
+        return switch (kind) {
+            case GENERAL -> input.readMessage(GroupRecord.parser());
+            case ACCEPT ->
+                GroupRecord.newBuilder()
+                        .setGroupId(input.readString())
+                        .setAccepted(AcceptedEntries.newBuilder()
+                                .setBallot(input.readMessage(Ballot.parser()))
+                                .setFirstPosition(input.readLong())
+                                .addAllEntries(input.readMessages(Entry.parser())))
+                        .build();
+            case PROGRESS ->
+                GroupRecord.newBuilder()
+                        .setGroupId(input.readString())
+                        .setCommitPosition(input.readLong())
+                        .setStablePosition(input.readLong())
+                        .build();
+            default -> throw new InvariantViolationError("Unknown WAL record: kind=" + kind);
+        };
+    }
+}

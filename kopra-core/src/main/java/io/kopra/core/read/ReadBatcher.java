@@ -96,12 +96,7 @@ final class ReadBatcher {
                 return job.executeQueries(rows);
             }
         };
-        Workers workers = context.runtime().environment().workers();
-        if (job.isShort(rows)) {
-            workers.submitShortJob(execution, _ -> finishJob(job, position));
-        } else {
-            workers.submitJob(execution, _ -> finishJob(job, position));
-        }
+        context.runtime().environment().workers().submitJob(execution, _ -> finishJob(job, position));
     }
 
     private void finishJob(ReadJob job, long position) {

@@ -68,9 +68,7 @@ final class ReadJob {
         this.header = header;
     }
 
-    boolean isShort(RowView rows) {
-        return QueryExecutor.areCachedGets(getQueries(), state, rows::isCached);
-    }
+    
 
     /** Runs on a worker. */
     ReadJob executeQueries(RowView rows) {

@@ -68,7 +68,7 @@ public final class ReadService {
         if (consistency == Consistency.PINNED) {
             servePinnedRead(voters, createJob(call));
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
-            batcher.executeRead(replica, createJob(call));
+            executeRead(replica, call);
         } else if (consistency == Consistency.SNAPSHOT) {
             forwarder.forwardToFullSite(call, voters, replica.getState().getPlacement());
         } else {
@@ -109,7 +109,7 @@ public final class ReadService {
                 return;
             }
         }
-        currentReads.awaitCurrent(replica, voters, call, () -> batcher.executeRead(replica, createJob(call)));
+        currentReads.awaitCurrent(replica, voters, call, () -> executeRead(replica, call));
     }
 
     private void forwardRead(Replica replica, VoterSet voters, PendingCall call, int site) {
@@ -121,7 +121,17 @@ public final class ReadService {
         }
     }
 
-    private ReadJob createJob(PendingCall call) {
+    /** Answers {@code call} at the replica's commit position: at once if its rows are cached, or else from a worker. */
+private void executeRead(Replica replica, PendingCall call) {
+ReadRequest read = call.getRequest().getRead();
+Response.Builder response = Response.newBuilder().setRequestId(call.getRequest().getRequestId()).setPosition(context.getClientPosition(replica));
+if (replica.hasRows() && !read.getCreatesPin() && checkRead(read, call.getCall().getConnectionId(), replica) == null
+&& CachedRows.tryAddResults(context.runtime().environment().storage(), replica, read, response)) {
+call.sendResponse(response.build());
+} else { batcher.executeRead(replica, createJob(call)); }
+}
+
+private ReadJob createJob(PendingCall call) {
         return new ReadJob(call, pins, smallReads, largeReads);
     }
 

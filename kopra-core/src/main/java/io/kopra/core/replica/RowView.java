@@ -1,5 +1,7 @@
 package io.kopra.core.replica;
 
+import io.kopra.core.environment.ReadMode;
+
 import com.google.protobuf.ByteString;
 import io.kopra.api.PageBuilder;
 import io.kopra.api.RowReader;
@@ -44,10 +46,7 @@ public final class RowView implements RowReader, AutoCloseable {
         return overlay.readThrough(new StoredRows(monitor)).scanRows(scan);
     }
 
-    /** Returns whether a get of {@code key} would need no disk and no decoding of effects. It never blocks. */
-    public boolean isCached(ByteString key) {
-        return overlay.getEffectsCount() == 0 && snapshot.isRowCached(groupKey.concat(key));
-    }
+    
 
     /** Passes the rows from {@code startKey} on to {@code visitor} while it returns true. */
     public void visitRows(ByteString startKey, Predicate<Row> visitor) {
@@ -91,22 +90,16 @@ public final class RowView implements RowReader, AutoCloseable {
 
         @Override
         public @Nullable ByteString getValue(ByteString key) {
-            return snapshot.getValue(Table.ROWS, groupKey.concat(key));
+            return snapshot.getRow(groupKey, key, ReadMode.BLOCKING);
         }
 
         @Override
         public QueryResult scanRows(Scan scan) {
             KeyRange range = scan.getRange();
-            ByteString start = groupKey.concat(range.getStart());
-            ByteString end = groupKey.concat(range.getEnd().isEmpty() ? StoreKeys.GROUP_END : range.getEnd());
-            PageBuilder page = new PageBuilder(scan);
-            snapshot.scanRange(
-                    Table.ROWS,
-                    start,
-                    end,
-                    scan.getIsReverse(),
-                    (key, value) -> monitor.visitRow(key, value) && page.addRow(key.substring(groupKey.size()), value));
-            return page.build();
+            ByteString end = range.getEnd().isEmpty() ? StoreKeys.GROUP_END : range.getEnd();
+PageBuilder page = new PageBuilder(scan);
+snapshot.scanRows(groupKey, range.getStart(), end, scan.getIsReverse(), ReadMode.BLOCKING, (key, value) -> monitor.visitRow(key, value) && page.addRow(key, value));
+return page.build();
         }
     }
 }

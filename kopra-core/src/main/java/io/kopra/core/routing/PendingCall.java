@@ -101,7 +101,7 @@ public final class PendingCall extends IndexedSet.Element {
         long requestId = getRequest().getRequestId();
         Consumer<Response> receiver = onResponse;
         return response ->
-                receiver.accept(response.toBuilder().setRequestId(requestId).build());
+                receiver.accept(response.getRequestId() == requestId ? response : response.toBuilder().setRequestId(requestId).build());
     }
 
     /** Responds with an error. The code becomes {@code OUTCOME_UNKNOWN} if the write may still take effect. */

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /** Executes the validated queries of a read request. It may run on any thread. */
 public final class QueryExecutor {
-    private static final int MAX_CACHED_GETS = 4;
+    
 
     private QueryExecutor() {}
 
@@ -49,20 +49,9 @@ public final class QueryExecutor {
         return results;
     }
 
-    /** Returns whether {@code queries} are a few gets of rows whose stored keys pass {@code isCached}. */
-    public static boolean areCachedGets(List<Query> queries, GroupState state, Predicate<ByteString> isCached) {
-        if (queries.size() > MAX_CACHED_GETS) {
-            return false;
-        }
-        for (Query query : queries) {
-            if (!query.hasGet() || !isCached.test(RowSpace.getUserSpace(state).encodeKey(query.getGet()))) {
-                return false;
-            }
-        }
-        return true;
-    }
+    
 
-    private static QueryResult getRow(ByteString key, RowReader userRows) {
+    public static QueryResult getRow(ByteString key, RowReader userRows) {
         ByteString value = userRows.getValue(key);
         return value == null
                 ? QueryResult.getDefaultInstance()

@@ -1,23 +1,23 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.environment.CacheMissException;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.api.Limits;
-import org.jspecify.annotations.Nullable;
 import io.kopra.api.PageBuilder;
-import io.kopra.api.proto.Query;
-import io.kopra.core.transaction.QueryExecutor;
-import io.kopra.api.proto.QueryResult;
-import io.kopra.core.environment.ReadMode;
-import io.kopra.api.proto.ReadRequest;
-import io.kopra.core.replica.Replica;
-import io.kopra.api.proto.Response;
 import io.kopra.api.RowReader;
-import io.kopra.core.transaction.RowSpace;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.environment.CacheMissException;
+import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.transaction.QueryExecutor;
+import io.kopra.core.transaction.RowSpace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The user rows of a replica, for a read on the event loop. It throws {@link CacheMissException} instead of waiting for
@@ -52,7 +52,7 @@ final class CachedRows implements RowReader {
             }
             return true;
         } catch (CacheMissException _) {
-            
+
             return false;
         }
     }
@@ -78,10 +78,11 @@ final class CachedRows implements RowReader {
     public QueryResult scanRows(Scan scan) {
         KeyRange range = space.encodeRange(scan.getRange());
         PageBuilder page = new PageBuilder(scan);
-        snapshot.scanRows(groupKey, range.getStart(), range.getEnd(), scan.getIsReverse(), ReadMode.CACHE_ONLY, (key, value) -> {
-            countRow(key.size() + value.size());
-            return page.addRow(RowSpace.decodeKey(key), value);
-        });
+        snapshot.scanRows(
+                groupKey, range.getStart(), range.getEnd(), scan.getIsReverse(), ReadMode.CACHE_ONLY, (key, value) -> {
+                    countRow(key.size() + value.size());
+                    return page.addRow(RowSpace.decodeKey(key), value);
+                });
         return page.build();
     }
 

@@ -2,7 +2,6 @@ package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.NodeContext;
-import io.kopra.core.environment.Workers;
 import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;

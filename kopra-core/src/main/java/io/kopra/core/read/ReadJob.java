@@ -68,8 +68,6 @@ final class ReadJob {
         this.header = header;
     }
 
-    
-
     /** Runs on a worker. */
     ReadJob executeQueries(RowView rows) {
         try {

@@ -122,16 +122,22 @@ public final class ReadService {
     }
 
     /** Answers {@code call} at the replica's commit position: at once if its rows are cached, or else from a worker. */
-private void executeRead(Replica replica, PendingCall call) {
-ReadRequest read = call.getRequest().getRead();
-Response.Builder response = Response.newBuilder().setRequestId(call.getRequest().getRequestId()).setPosition(context.getClientPosition(replica));
-if (replica.hasRows() && !read.getCreatesPin() && checkRead(read, call.getCall().getConnectionId(), replica) == null
-&& CachedRows.tryAddResults(context.runtime().environment().storage(), replica, read, response)) {
-call.sendResponse(response.build());
-} else { batcher.executeRead(replica, createJob(call)); }
-}
+    private void executeRead(Replica replica, PendingCall call) {
+        ReadRequest read = call.getRequest().getRead();
+        Response.Builder response = Response.newBuilder()
+                .setRequestId(call.getRequest().getRequestId())
+                .setPosition(context.getClientPosition(replica));
+        if (replica.hasRows()
+                && !read.getCreatesPin()
+                && checkRead(read, call.getCall().getConnectionId(), replica) == null
+                && CachedRows.tryAddResults(context.runtime().environment().storage(), replica, read, response)) {
+            call.sendResponse(response.build());
+        } else {
+            batcher.executeRead(replica, createJob(call));
+        }
+    }
 
-private ReadJob createJob(PendingCall call) {
+    private ReadJob createJob(PendingCall call) {
         return new ReadJob(call, pins, smallReads, largeReads);
     }
 

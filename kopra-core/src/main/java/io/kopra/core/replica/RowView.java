@@ -1,7 +1,5 @@
 package io.kopra.core.replica;
 
-import io.kopra.core.environment.ReadMode;
-
 import com.google.protobuf.ByteString;
 import io.kopra.api.PageBuilder;
 import io.kopra.api.RowReader;
@@ -9,8 +7,8 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.environment.Table;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +43,6 @@ public final class RowView implements RowReader, AutoCloseable {
     public QueryResult scanRows(Scan scan, StoreSnapshot.RowVisitor monitor) {
         return overlay.readThrough(new StoredRows(monitor)).scanRows(scan);
     }
-
-    
 
     /** Passes the rows from {@code startKey} on to {@code visitor} while it returns true. */
     public void visitRows(ByteString startKey, Predicate<Row> visitor) {
@@ -97,9 +93,15 @@ public final class RowView implements RowReader, AutoCloseable {
         public QueryResult scanRows(Scan scan) {
             KeyRange range = scan.getRange();
             ByteString end = range.getEnd().isEmpty() ? StoreKeys.GROUP_END : range.getEnd();
-PageBuilder page = new PageBuilder(scan);
-snapshot.scanRows(groupKey, range.getStart(), end, scan.getIsReverse(), ReadMode.BLOCKING, (key, value) -> monitor.visitRow(key, value) && page.addRow(key, value));
-return page.build();
+            PageBuilder page = new PageBuilder(scan);
+            snapshot.scanRows(
+                    groupKey,
+                    range.getStart(),
+                    end,
+                    scan.getIsReverse(),
+                    ReadMode.BLOCKING,
+                    (key, value) -> monitor.visitRow(key, value) && page.addRow(key, value));
+            return page.build();
         }
     }
 }

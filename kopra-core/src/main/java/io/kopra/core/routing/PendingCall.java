@@ -100,8 +100,10 @@ public final class PendingCall extends IndexedSet.Element {
         table.removeCall(this);
         long requestId = getRequest().getRequestId();
         Consumer<Response> receiver = onResponse;
-        return response ->
-                receiver.accept(response.getRequestId() == requestId ? response : response.toBuilder().setRequestId(requestId).build());
+        return response -> receiver.accept(
+                response.getRequestId() == requestId
+                        ? response
+                        : response.toBuilder().setRequestId(requestId).build());
     }
 
     /** Responds with an error. The code becomes {@code OUTCOME_UNKNOWN} if the write may still take effect. */

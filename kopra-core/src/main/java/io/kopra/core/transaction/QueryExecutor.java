@@ -12,11 +12,9 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Executes the validated queries of a read request. It may run on any thread. */
 public final class QueryExecutor {
-    
 
     private QueryExecutor() {}
 
@@ -48,8 +46,6 @@ public final class QueryExecutor {
         }
         return results;
     }
-
-    
 
     public static QueryResult getRow(ByteString key, RowReader userRows) {
         ByteString value = userRows.getValue(key);

@@ -1,10 +1,5 @@
 package io.kopra.verify.simulation;
 
-import io.kopra.core.wire.RecordCodec;
-
-import io.kopra.core.wire.Accepted;
-import io.kopra.core.wire.ReplicaMessage;
-
 import static io.kopra.verify.simulation.ScriptedCluster.A;
 import static io.kopra.verify.simulation.ScriptedCluster.B;
 import static io.kopra.verify.simulation.ScriptedCluster.C;
@@ -21,10 +16,12 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.RecordCodec;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.verify.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.verify.simulation.cluster.ClusterObserver;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -123,9 +120,7 @@ class StartupScenarioTest {
         script.runUntil(() -> script.sentMessages.stream()
                 .anyMatch(sent -> sent.senderSite() == C
                         && sent.message().getGroupId().equals(groupId)
-                        && (isPromise
-                                ? sent.message().hasPromise()
-                                : sent.message().getAccepted().getPosition() == 2)));
+                        && (isPromise ? sent.message().hasPromise() : sent.isAcceptedAt(2))));
         unreachedSites.add(C);
 
         rollBackWithoutA(backup, reveal);
@@ -342,8 +337,8 @@ class StartupScenarioTest {
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
                 ReplicaMessage.decodeMessages(frame).stream()
                         .filter(message -> sender.getSite() == C && message instanceof Accepted)
-                        .map(message -> sequencesByPosition.getOrDefault(
-                                ((Accepted) message).position(), Long.MAX_VALUE))
+                        .map(message ->
+                                sequencesByPosition.getOrDefault(((Accepted) message).position(), Long.MAX_VALUE))
                         .forEach(sequence -> margins.add(frame.getSyncedSequence() - sequence));
             }
         });

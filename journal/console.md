@@ -41,3 +41,21 @@ p99 over those 90 s was 950 ms. Each is one run on a machine that other work had
 
 A stopping node could give its grants back and report itself unhealthy, which should remove most of the pause. That changes
 the lease protocol, and was not tried.
+
+## What the console cannot see
+
+With its own site cut off, the page said "Unavailable" while four sites committed. It counted each node that did not answer as down,
+and added up zeros for them. It said "Healthy" whenever all nodes voted, also at 104 failures a second.
+
+| Option | Verdict |
+|---|---|
+| Fetch the hidden nodes' statuses through `CollectStatuses` at a node that answers | Not built. It would fill in the figures during a partial partition, and does nothing for a site that is cut off |
+| Use the suspicions in the statuses that do arrive | Chosen. An unsuspected peer has just reported a majority and a working WAL. A suspicion counts only if its holder has a majority. Every other node is unknown |
+
+Three killed sites now read "No majority reachable" too, because two sites cannot tell that from a partition.
+
+- **31,899 lagging groups among 8,505** were mostly unread changes: every peer lists every missed accept. The status now has both counts.
+- **Lost focus and clicks.** Replacing a table only when it differed did not help, because a rate changes every second. Nodes are now
+  changed in place. That alone would let a focused link change its target, so the hottest groups keep their order while in use.
+- **The screenshots** again showed what the tests had passed: "not fully replicated" under a figure that was unknown, and two different
+  failure rates on one page.

@@ -56,6 +56,13 @@ async function waitForCount(selector, expectedCount) {
   await page.locator(selector).nth(expectedCount).waitFor({ state: "detached" });
 }
 
+/** Waits for longer than the two seconds in which the hottest groups change. */
+async function waitForRefreshes() {
+  for (let index = 0; index < 4; index++) {
+    await page.waitForResponse("**/api/state");
+  }
+}
+
 /** @param {string} groupId */
 async function lookUpGroup(groupId) {
   await page.getByLabel("Group id").fill(groupId);
@@ -101,13 +108,16 @@ describe("console", () => {
 
   test("shows five sites, their round trips and live traffic", async () => {
     await waitForText("#health", "Healthy");
+    await waitForText("#verdict", "Writes are accepted for all groups.");
+    await waitForText("#viewpoint", "Seen from site a");
+    await waitForText("#data-age", /Data is \d s old/);
     await waitForText("#summary .value", /^2of 5 sites/);
     await waitForText("#summary .value", /^[1-9]\d+requests\/s/);
     await waitForText("#summary .value", /^[1-9]\d+ms p50/);
     await waitForCount("#site-map .link.leased", 10);
     await waitForText("#site-map .link text", /^3\d ms$/);
     await waitForText("#site-map .link text", /^9\d ms$/);
-    await page.locator("#hottest td button").first().waitFor();
+    await page.locator("#hottest td a").first().waitFor();
     await page.locator(".plot path[d*=L]").first().waitFor({ state: "attached" });
     await saveScreenshot("healthy");
     assert.deepEqual(pageErrors, []);
@@ -121,7 +131,7 @@ describe("console", () => {
       state.hottest_groups = [{ group_id: HTML_GROUP_ID, node: "a1", requests_per_second: 99 }];
       await route.fulfill({ json: state });
     });
-    await page.getByRole("button", { name: HTML_GROUP_ID }).click();
+    await page.getByRole("link", { name: HTML_GROUP_ID }).click();
     await waitForText("#group-details td", "leader");
 
     assert.equal(await page.locator("#group-title").textContent(), `Group ${HTML_GROUP_ID}`);
@@ -136,7 +146,64 @@ describe("console", () => {
     await waitForText("#group-details", "Nothing has been committed");
     await lookUpGroup("x".repeat(300));
     await waitForText("#group-details", "256");
-    await page.getByRole("button", { name: "Close" }).click();
+    await page.getByRole("link", { name: "Close" }).click();
+    await page.locator("#group").waitFor({ state: "hidden" });
+  });
+
+  test("keeps a look-up in the page's address", async () => {
+    await lookUpGroup(HTML_GROUP_ID);
+    await page.reload();
+    await waitForText("#group-details td", "leader");
+    assert.equal(await page.locator("#group-title").textContent(), `Group ${HTML_GROUP_ID}`);
+    await page.goBack();
+    await page.locator("#group").waitFor({ state: "hidden" });
+  });
+
+  test("keeps the keyboard focus and a slow click across refreshes", async () => {
+    const link = page.locator("#hottest td a").first();
+    await link.waitFor();
+    await page.getByRole("button", { name: "Look up" }).focus();
+    await page.keyboard.press("Tab");
+    const focusedGroupId = await page.locator("#hottest a:focus").textContent();
+    await waitForRefreshes();
+    await page.keyboard.press("Enter");
+    await waitForText("#group-title", new RegExp(`^Group ${focusedGroupId}$`));
+    await page.getByRole("link", { name: "Close" }).click();
+
+    await link.hover();
+    const pressedGroupId = await link.textContent();
+    await page.mouse.down();
+    await waitForRefreshes();
+    await page.mouse.up();
+    await waitForText("#group-title", new RegExp(`^Group ${pressedGroupId}$`));
+    await page.getByRole("link", { name: "Close" }).click();
+  });
+
+  test("explains a group whose transactions conflict", async () => {
+    const benchmark = startCommand("bench", "calendar", "--form", "optimistic", "--rate", "200", "--duration", "900");
+    await page.locator("#hottest tr", { has: page.locator("td.number", { hasText: /^\d{3}$/ }) }).getByRole("link").first().click();
+    await waitForText("#group-details", "Optimistic transactions conflict");
+    await waitForText("#group-details dl > div", /^Conflicts\/s[1-9]/);
+    await saveScreenshot("conflicts");
+    benchmark.kill("SIGKILL");
+    await page.getByRole("link", { name: "Close" }).click();
+  });
+
+  test("reports failing requests and a catch-up while every node votes", async () => {
+    let failureRate = 104;
+    await page.route("**/api/state", async (route) => {
+      const state = await (await route.fetch()).json();
+      state.history.at(-1).traffic.failures_per_second = failureRate;
+      state.cluster.lagging_group_count = state.peak_lagging_group_count = 31_899;
+      state.unread_change_count = 30_000;
+      await route.fulfill({ json: state });
+    });
+    await waitForText("#health", "Requests failing");
+    failureRate = 0;
+    await waitForText("#health", "Catching up");
+    await waitForText("#summary .value", "≥ 1,899replicas behind");
+    await saveScreenshot("catch-up");
+    await page.unrouteAll({ behavior: "wait" });
   });
 
   test("refuses writes, foreign host names and inline markup", async () => {
@@ -161,14 +228,33 @@ describe("console", () => {
     await waitForCount("#site-map .link.leased", 10);
   });
 
+  test("does not call the cluster unavailable when its own site is cut off", async () => {
+    await runClusterCommand("partition", "a", "c,d,e");
+    await waitForText("#verdict", "sites c, d and e do not answer the console, but their peers report that they vote");
+    await waitForText("#verdict", "Writes are accepted for all groups.");
+    await waitForText("#summary .value", /^2of 5 sites/);
+    await saveScreenshot("partial-view");
+    await runClusterCommand("partition", "a", "b,c,d,e");
+    await waitForText("#verdict", "Writes from site a are refused for all groups. Whether other sites accept them is unknown.");
+    await waitForCount("#site-map .site.unknown", 4);
+    await waitForText("#summary > div", "Queue lagunknown");
+    await waitForText("#summary > div", "Catch-upunknown");
+    await saveScreenshot("own-site-cut");
+    await runClusterCommand("heal");
+    await waitForText("#health", "Healthy");
+  });
+
   test("shows the loss of a majority", async () => {
     await runClusterCommand("kill", "c", "d", "e");
-    await waitForText("#health", "Unavailable");
+    await waitForText("#health", "No majority reachable");
     await waitForText("#node-table .badge", "not voting");
-    await waitForText("#summary .value", /^0requests\/s/);
-    await waitForText("#summary .note", /^[1-9].* failures/);
+    await waitForText("#summary > div", "Throughputunknown");
+    await waitForText("#summary .note", /^failures\/s: ≥ [1-9]/);
     await waitForText("#summary .note", "4,096 shards have no majority");
+    await lookUpGroup("nobody");
+    await waitForText("#group-details", "cannot tell whether anything has been committed");
     await lookUpGroup(HTML_GROUP_ID);
+    await waitForText("#group-details", "1 or later");
     await waitForText("#group-details", "no majority");
     // The two live sites suspect each other by now, but the link between them works.
     await waitForCount("#site-map .link.down", 6);
@@ -176,10 +262,13 @@ describe("console", () => {
     await saveScreenshot("no-majority");
   });
 
-  test("fits a narrow window", async () => {
+  test("fits a narrow window, and keeps the tables' scroll positions", async () => {
     await page.setViewportSize({ width: 400, height: 800 });
     await saveScreenshot("narrow");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 400);
+    await page.locator(".scrollable").evaluateAll((tables) => tables.forEach((table) => table.scrollLeft = 100));
+    await waitForRefreshes();
+    assert.deepEqual(await page.locator(".scrollable").evaluateAll((tables) => tables.map((table) => table.scrollLeft)), [100, 100]);
   });
 
   test("says that it is stale once the console has stopped", async () => {

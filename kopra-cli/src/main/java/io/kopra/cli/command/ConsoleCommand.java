@@ -9,6 +9,7 @@ import io.kopra.cli.framework.Terminal;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,12 +21,20 @@ public final class ConsoleCommand implements KopraCommand {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
-    @Option(names = "--port", paramLabel = "PORT", description = "Default: a free port.")
-    int port;
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "Default: " + ConsoleServer.DEFAULT_PORT + ", or a free port if that is in use.")
+    @Nullable
+    Integer port;
 
     @Override
     public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
-        checkArgument(port >= 0 && port <= MAX_PORT, "--port must be from 0 to %s, but is %s", MAX_PORT, port);
+        checkArgument(
+                port == null || (port >= 0 && port <= MAX_PORT),
+                "--port must be from 0 to %s, but is %s",
+                MAX_PORT,
+                port);
         try (ConsoleServer server = ConsoleServer.startServer(connection.loadConfig(), port, connection.getTimeout())) {
             terminal.printLine("Console: " + server.getUri());
             try {

@@ -60,7 +60,7 @@ public final class DemoCommand implements KopraCommand {
         terminal.printProgress("Starting five sites, 30 to 90 ms apart, in " + directory);
         try (OwnedCluster owner = OwnedCluster.startCluster(directory, options);
                 ConsoleServer console = ConsoleServer.startServer(
-                        owner.getCluster().createDirectClientConfig(), 0, CONSOLE_START_TIMEOUT)) {
+                        owner.getCluster().createDirectClientConfig(), null, CONSOLE_START_TIMEOUT)) {
             terminal.printProgress("Console: " + console.getUri());
             return runDemo(owner.getCluster(), console, runner, terminal);
         } finally {

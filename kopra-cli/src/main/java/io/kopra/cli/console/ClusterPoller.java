@@ -20,7 +20,7 @@ final class ClusterPoller implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final AdminClient admin;
-    private final StateBuilder stateBuilder = new StateBuilder();
+    private final StateBuilder stateBuilder;
     private final Thread thread =
             Thread.ofPlatform().name("kopra-console").daemon().unstarted(this::pollUntilClosed);
 
@@ -30,16 +30,18 @@ final class ClusterPoller implements AutoCloseable {
 
     private volatile ShardMap shardMap;
     private volatile String stateJson = "";
+    private volatile Duration stateUptime = Duration.ZERO;
     private volatile @Nullable CommandException failure;
 
-    private ClusterPoller(AdminClient admin, ShardMap shardMap) {
+    private ClusterPoller(AdminClient admin, String site, ShardMap shardMap) {
+        this.stateBuilder = new StateBuilder(site);
         this.admin = admin;
         this.shardMap = shardMap;
     }
 
     /** Returns after the first poll, and throws its failure. */
-    static ClusterPoller startPoller(AdminClient admin, Duration timeout) throws InterruptedException {
-        ClusterPoller poller = new ClusterPoller(admin, ShardMapReader.fetchShardMap(admin, timeout));
+    static ClusterPoller startPoller(AdminClient admin, String site, Duration timeout) throws InterruptedException {
+        ClusterPoller poller = new ClusterPoller(admin, site, ShardMapReader.fetchShardMap(admin, timeout));
         poller.pollNodes();
         poller.thread.start();
         return poller;
@@ -52,6 +54,11 @@ final class ClusterPoller implements AutoCloseable {
             throw latestFailure;
         }
         return stateJson;
+    }
+
+    /** Returns the time since the nodes were asked for the latest state. */
+    Duration getStateAge() {
+        return uptime.elapsed().minus(stateUptime);
     }
 
     GroupDescription describeGroup(String groupId) {
@@ -90,9 +97,10 @@ final class ClusterPoller implements AutoCloseable {
     }
 
     private void pollNodes() throws InterruptedException {
-        long timeMs = startTimeMs + uptime.elapsed().toMillis();
+        Duration pollUptime = uptime.elapsed();
         NodeStatuses statuses = NodeStatuses.fetchStatuses(admin, shardMap, ClusterStatus.DEFAULT_NODE_TIMEOUT);
         shardMap = statuses.shardMap();
-        stateJson = Json.formatValue(stateBuilder.addStatuses(statuses, timeMs));
+        stateJson = Json.formatValue(stateBuilder.addStatuses(statuses, startTimeMs + pollUptime.toMillis()));
+        stateUptime = pollUptime;
     }
 }

@@ -78,7 +78,11 @@ final class ConsoleHandler implements HttpHandler {
         String path = exchange.getRequestURI().getRawPath();
         try {
             return switch (path) {
-                case "/api/state" -> new Reply(HttpURLConnection.HTTP_OK, JSON_TYPE, poller.getStateJson());
+                case "/api/state" -> {
+                    exchange.getResponseHeaders()
+                            .set("Age", String.valueOf(poller.getStateAge().toSeconds()));
+                    yield new Reply(HttpURLConnection.HTTP_OK, JSON_TYPE, poller.getStateJson());
+                }
                 case "/api/group" -> describeGroup(exchange.getRequestURI().getRawQuery());
                 case "/" -> readFile("/index.html");
                 default -> readFile(path);

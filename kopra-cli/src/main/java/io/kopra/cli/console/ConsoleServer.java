@@ -12,9 +12,12 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the read-only console of one cluster on loopback. */
 public final class ConsoleServer implements AutoCloseable {
+    public static final int DEFAULT_PORT = 7380;
+
     private static final String LOOPBACK_ADDRESS = "127.0.0.1";
 
     private final Closer resources;
@@ -29,19 +32,19 @@ public final class ConsoleServer implements AutoCloseable {
      * Returns once the cluster has answered.
      *
      * @param config needs an admin certificate
-     * @param port 0 for a free one
+     * @param port 0 for a free one; null for {@link #DEFAULT_PORT}, or a free one while another console has that
      */
-    public static ConsoleServer startServer(ClientConfig config, int port, Duration timeout)
+    public static ConsoleServer startServer(ClientConfig config, @Nullable Integer port, Duration timeout)
             throws IOException, InterruptedException {
         Closer resources = Closer.create();
         try {
             AdminClient admin = new AdminClient(config);
             resources.register(admin::close);
-            ClusterPoller poller = ClusterPoller.startPoller(admin, timeout);
+            ClusterPoller poller = ClusterPoller.startPoller(admin, config.site(), timeout);
             resources.register(poller::close);
             ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
             resources.register(executor::close);
-            HttpServer server = bindServer(port);
+            HttpServer server = port == null ? bindDefaultPort() : bindServer(port);
             resources.register(() -> server.stop(0));
             server.createContext("/", new ConsoleHandler(poller));
             server.setExecutor(executor);
@@ -60,6 +63,14 @@ public final class ConsoleServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         resources.close();
+    }
+
+    private static HttpServer bindDefaultPort() throws IOException {
+        try {
+            return bindServer(DEFAULT_PORT);
+        } catch (IOException _) {
+            return bindServer(0);
+        }
     }
 
     private static HttpServer bindServer(int port) throws IOException {

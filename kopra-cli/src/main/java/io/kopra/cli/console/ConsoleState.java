@@ -8,14 +8,19 @@ import java.util.Map;
 /**
  * Everything that the page shows. {@code state.js} declares the same types.
  *
+ * @param viewpointSite the site from which the console asks the nodes
+ * @param unreadChangeCount the part of the cluster's {@code laggingGroupCount} that counts changes, not replicas
  * @param peakLaggingGroupCount the highest count since no group last lagged
  * @param history in ascending order of time
  */
 record ConsoleState(
         long timeMs,
+        String viewpointSite,
         ClusterStatus cluster,
+        Availability availability,
         List<SiteLink> links,
         List<HotGroup> hottestGroups,
+        long unreadChangeCount,
         long peakLaggingGroupCount,
         CatchUp catchUp,
         List<Sample> history) {
@@ -23,9 +28,10 @@ record ConsoleState(
     /** The load of a group at the node that receives most of its requests. */
     record HotGroup(String groupId, String node, int requestsPerSecond) {}
 
-    /** The traffic since the previous sample, and the backlogs at {@code timeMs}. */
+    /** The traffic since the previous sample, and the backlogs at {@code timeMs}. Partial totals are lower bounds. */
     record Sample(
             long timeMs,
+            boolean isPartial,
             Traffic traffic,
             Map<String, Traffic> trafficBySite,
             long laggingGroupCount,

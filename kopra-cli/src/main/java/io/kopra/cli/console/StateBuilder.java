@@ -26,6 +26,7 @@ final class StateBuilder {
     /** The catch-up rate is the mean of this many samples. */
     private static final int CATCH_UP_SAMPLES = 10;
 
+    private final String viewpointSite;
     private final List<Sample> history = new ArrayList<>();
     private Map<ProcessId, NodeStatus> previousStatuses = Map.of();
     private long previousTimeMs;
@@ -34,9 +35,14 @@ final class StateBuilder {
     /** Totals start at zero in each process. */
     private record ProcessId(int memberId, int incarnation) {}
 
+    StateBuilder(String viewpointSite) {
+        this.viewpointSite = viewpointSite;
+    }
+
     /** {@code timeMs} is when the statuses were requested, and increases with each call. */
     ConsoleState addStatuses(NodeStatuses statuses, long timeMs) {
         ClusterStatus cluster = statuses.summarizeCluster();
+        Availability availability = Availability.assessCluster(statuses.shardMap(), cluster.nodes());
         List<NodeStatus> answers = statuses.listAnswers();
         Map<ProcessId, NodeStatus> currentStatuses = new HashMap<>();
         List<StatusPair> pairs = new ArrayList<>();
@@ -51,7 +57,7 @@ final class StateBuilder {
             }
         }
         if (previousTimeMs > 0) {
-            addSample(cluster, pairs, timeMs);
+            addSample(cluster, availability.hasUnmeasuredNodes(), pairs, timeMs);
         }
         previousStatuses = currentStatuses;
         previousTimeMs = timeMs;
@@ -59,15 +65,18 @@ final class StateBuilder {
         peakLaggingGroupCount = laggingCount == 0 ? 0 : Math.max(peakLaggingGroupCount, laggingCount);
         return new ConsoleState(
                 timeMs,
+                viewpointSite,
                 cluster,
+                availability,
                 SiteLink.summarizeLinks(answers),
                 listHottestGroups(answers),
+                answers.stream().mapToLong(NodeStatus::getUnreadChangeCount).sum(),
                 peakLaggingGroupCount,
                 estimateCatchUp(laggingCount, timeMs),
                 List.copyOf(history));
     }
 
-    private void addSample(ClusterStatus cluster, List<StatusPair> pairs, long timeMs) {
+    private void addSample(ClusterStatus cluster, boolean isPartial, List<StatusPair> pairs, long timeMs) {
         double elapsedSeconds = (timeMs - previousTimeMs) / 1e3;
         Map<String, Traffic> trafficBySite = new TreeMap<>();
         pairs.stream()
@@ -79,6 +88,7 @@ final class StateBuilder {
         }
         history.add(new Sample(
                 timeMs,
+                isPartial,
                 Traffic.measureTraffic(pairs, elapsedSeconds),
                 trafficBySite,
                 cluster.laggingGroupCount(),

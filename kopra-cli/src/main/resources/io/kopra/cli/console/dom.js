@@ -39,15 +39,33 @@ export function createSvgElement(tagName, attributes, ...children) {
 }
 
 /**
- * Replaces the children only if they differ, so that a refresh keeps the selection and the focus.
+ * Makes the children equal to `children` by changing the present nodes in place. A refresh therefore keeps the focus, the
+ * selection, scroll positions and a click in progress. Event listeners of `children` are not copied.
  * @param {Element} parent
  * @param {Node[]} children
  */
 export function updateChildren(parent, ...children) {
-  const isUnchanged = parent.childNodes.length === children.length
-    && children.every((child, index) => child.isEqualNode(parent.childNodes[index]));
-  if (!isUnchanged) {
-    parent.replaceChildren(...children);
+  const presentNodes = [...parent.childNodes];
+  presentNodes.slice(children.length).forEach((node) => node.remove());
+  children.forEach((child, index) => index < presentNodes.length ? updateNode(presentNodes[index], child) : parent.append(child));
+}
+
+/**
+ * @param {ChildNode} node
+ * @param {Node} template
+ */
+function updateNode(node, template) {
+  if (node.isEqualNode(template)) {
+    return;
+  }
+  if (node.nodeName !== template.nodeName) {
+    node.replaceWith(template);
+  } else if (node instanceof Element && template instanceof Element) {
+    node.getAttributeNames().filter((name) => !template.hasAttribute(name)).forEach((name) => node.removeAttribute(name));
+    [...template.attributes].forEach(({ name, value }) => node.setAttribute(name, value));
+    updateChildren(node, ...template.childNodes);
+  } else {
+    node.nodeValue = template.nodeValue;
   }
 }
 
@@ -67,9 +85,7 @@ export function createTable(rows, columns) {
 
 /** @param {number} fraction from 0 to 1 */
 export function createBar(fraction) {
-  const filledPart = createElement("div", "");
-  filledPart.style.width = `${Math.round(100 * fraction)}%`;
-  return createElement("div", "bar", filledPart);
+  return Object.assign(document.createElement("progress"), { value: fraction });
 }
 
 /** @param {number | null | undefined} value */

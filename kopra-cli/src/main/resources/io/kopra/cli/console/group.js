@@ -7,40 +7,47 @@ import { fetchGroup } from "./state.js";
 /** @type {Record<string, string | undefined>} */
 const ROLE_CLASSES = { leader: "series-0", full: "good", unreachable: "critical" };
 
-/** @type {string | null} */
-let selectedGroupId = null;
+/** @param {string} groupId */
+export function formatGroupLink(groupId) {
+  return `#${new URLSearchParams({ group: groupId })}`;
+}
 
-/** @param {string | null} groupId null closes the panel */
-export async function selectGroup(groupId) {
-  selectedGroupId = groupId;
+function getSelectedGroupId() {
+  return new URLSearchParams(location.hash.slice(1)).get("group");
+}
+
+/** Opens the panel for the group in the page's address, or closes it if there is none. */
+export async function showSelectedGroup() {
+  const groupId = getSelectedGroupId();
   getElement("group").hidden = groupId === null;
   if (groupId !== null) {
     getElement("group-title").textContent = `Group ${groupId}`;
-    updateChildren(getElement("group-details"), createElement("p", "note", "Asking the voters…"));
-    getElement("group").scrollIntoView({ block: "nearest" });
+    getElement("group-details").replaceChildren(createElement("p", "note", "Asking the voters…"));
+    getElement("group").focus();
     await refreshGroup();
   }
 }
 
 export async function refreshGroup() {
-  const groupId = selectedGroupId;
+  const groupId = getSelectedGroupId();
   if (groupId === null) {
     return;
   }
   const elements = await fetchGroup(groupId).then(createDetails, (error) => [createElement("p", "problem", formatError(error))]);
-  if (groupId === selectedGroupId) {
+  if (groupId === getSelectedGroupId()) {
     updateChildren(getElement("group-details"), ...elements);
   }
 }
 
 /** @param {Group} group */
 function createDetails(group) {
-  const problems = group.problems.map((problem) => createElement("p", "problem", problem));
+  // One element for any number of problems, so that the table keeps its index and with it its scroll position.
+  const problems = createElement("div", "", ...group.problems.map((problem) => createElement("p", "problem", problem)));
   if (group.position === 0) {
     const text = group.is_known_empty
       ? "Nothing has been committed to this group."
       : "The voters that answer cannot tell whether anything has been committed to this group.";
-    return [createElement("p", "", text), ...problems];
+    return [createElement("p", "", text), problems];
   }
   const facts = [
     ["Position", formatNumber(group.position) + (group.has_majority ? "" : " or later")],
@@ -49,6 +56,9 @@ function createDetails(group) {
     ["Leader", group.leader_site ?? (group.has_majority ? "none until the next write" : "unknown")],
     ["Full replicas", group.full_sites.join(", ")],
     ["Readers", group.reader_sites.join(", ")],
+    ["Requests/s", formatNumber(group.has_majority ? group.requests_per_second : null)],
+    ["Conflicts/s", formatNumber(group.has_majority ? group.conflicts_per_second : null)],
+    ["Deleted", group.is_deleted ? "yes" : "no"],
   ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value)));
   const table = createTable(group.replicas, [
     ["Site", "", (replica) => replica.site],
@@ -57,9 +67,9 @@ function createDetails(group) {
     ["Committed", "number", (replica) => formatNumber(replica.commit_position)],
     ["Accepted", "number", (replica) => formatNumber(replica.last_position)],
     ["Stable", "number", (replica) => formatNumber(replica.stable_position)],
-    ["Waiting requests", "number", (replica) => formatNumber(replica.waiting_request_count)],
-    ["Outbox", "number", (replica) => formatNumber(replica.outbox_message_count)],
+    ["Waiting requests", "number", (replica) => formatNumber(replica.role === "unreachable" ? null : replica.waiting_request_count)],
+    ["Outbox", "number", (replica) => formatNumber(replica.role === "unreachable" ? null : replica.outbox_message_count)],
   ]);
   const note = createElement("p", "note", "A witness may stay behind while the full replicas answer promptly.");
-  return [createElement("dl", "", ...facts), ...problems, createElement("div", "scrollable", table), note];
+  return [createElement("dl", "", ...facts), problems, createElement("div", "scrollable", table), note];
 }

@@ -1,12 +1,13 @@
-/** @import { Site, SiteLink, State } from "./state.js" */
+/** @import { Site, SiteLink, State, VoterState } from "./state.js" */
 import { createSvgElement, formatNumber, getElement, updateChildren } from "./dom.js";
+import { listNodesInState } from "./state.js";
 
 /** @typedef {{x: number, y: number}} Point */
 
 const CENTER = { x: 260, y: 236 };
 const RADIUS = { x: 206, y: 194 };
 const SITE_SIZE = { x: 116, y: 70 };
-const LINK_LABEL_SIZE = { x: 62, y: 22 };
+const LINK_LABEL_SIZE = { x: 68, y: 22 };
 const MAX_SITE_NAME_LENGTH = 11;
 
 /**
@@ -79,11 +80,12 @@ function createLink(start, end, directions) {
  * @returns {[className: string, label: string]}
  */
 function classifySite(site, state) {
-  const nodes = state.cluster.nodes.filter((node) => node.site === site.name);
-  const votingCount = nodes.filter((node) => node.is_voting).length;
+  /** @param {VoterState[]} voterStates */
+  const countNodes = (...voterStates) => listNodesInState(state, ...voterStates).filter((node) => node.site === site.name).length;
+  const votingCount = countNodes("VOTING", "REPORTED_VOTING");
   const links = state.links.filter((link) => link.site === site.name);
-  if (site.live_node_count === 0) {
-    return ["critical", "Unreachable"];
+  if (site.live_node_count === 0 && votingCount === 0) {
+    return countNodes("UNKNOWN") > 0 ? ["unknown", "Unknown"] : ["critical", "Unreachable"];
   }
   if (votingCount === 0) {
     const isCutOff = links.length > 0 && links.every((link) => link.silent_count === link.pair_count);
@@ -110,7 +112,8 @@ function createSite(site, center, state) {
     createBox(center, SITE_SIZE),
     createSvgElement("text", { class: "site-name", x: center.x, y: center.y - 18 }, name),
     createSvgElement("text", { class: "site-state", x: center.x, y: center.y + 3 }, label),
-    createSvgElement("text", { class: "site-detail", x: center.x, y: center.y + 20 }, `${formatNumber(requestRate)} requests/s`));
+    createSvgElement("text", { class: "site-detail", x: center.x, y: center.y + 20 },
+      requestRate === undefined ? "traffic unknown" : `${formatNumber(requestRate)} requests/s`));
 }
 
 /**

@@ -3,32 +3,47 @@
 /**
  * @typedef {{per_second: number, p50_ms: number | null, p99_ms: number | null}} Operation
  * @typedef {{reads: Operation, commits: Operation, failures_per_second: number}} Traffic
- * @typedef {{time_ms: number, traffic: Traffic, traffic_by_site: Record<string, Traffic | undefined>,
+ * @typedef {{time_ms: number, is_partial: boolean, traffic: Traffic, traffic_by_site: Record<string, Traffic | undefined>,
  *   lagging_group_count: number, oldest_message_age_ms: number}} Sample
  * @typedef {{name: string, is_witness_only: boolean, node_count: number, live_node_count: number}} Site
  * @typedef {{name: string, site: string, address: string, state: string, is_live: boolean, is_voting: boolean,
- *   shard_count: number, lagging_group_count: number, problems: string[], peers: {has_grant: boolean}[]}} NodeSummary
+ *   shard_count: number, lagging_group_count: number, unread_change_count: number, problems: string[],
+ *   peers: {has_grant: boolean}[]}} NodeSummary
  * @typedef {{cluster_id: string, shard_map_version: number, node_count: number, live_node_count: number,
  *   fault_tolerance: number, unavailable_shard_count: number, lagging_group_count: number,
- *   is_fully_replicated: boolean, outbox_group_count: number, oldest_message_age_ms: number, sites: Site[],
+ *   dead_letter_count: number, is_fully_replicated: boolean, outbox_group_count: number, oldest_message_age_ms: number, sites: Site[],
  *   nodes: NodeSummary[]}} Cluster
  * @typedef {{site: string, peer_site: string, round_trip_ms: number | null, pair_count: number,
  *   silent_count: number, relayed_count: number, lease_count: number}} SiteLink
  * @typedef {{group_id: string, node: string, requests_per_second: number}} HotGroup
- * @typedef {{time_ms: number, cluster: Cluster, links: SiteLink[], hottest_groups: HotGroup[],
+ * @typedef {"UNKNOWN" | "SUSPECTED" | "REPORTED_VOTING" | "NOT_VOTING" | "VOTING"} VoterState
+ * @typedef {{states_by_node: Record<string, VoterState>, fault_tolerance: number, shard_count: number,
+ *   refusing_shard_count: number, unknown_shard_count: number}} Availability
+ * @typedef {{time_ms: number, viewpoint_site: string, cluster: Cluster, availability: Availability,
+ *   links: SiteLink[], hottest_groups: HotGroup[], unread_change_count: number,
  *   peak_lagging_group_count: number, catch_up: {groups_per_second: number, seconds_left: number | null},
  *   history: Sample[]}} State
  * @typedef {{site: string, node: string, role: string, commit_position: number | null, last_position: number | null,
  *   stable_position: number | null, waiting_request_count: number, outbox_message_count: number}} Replica
  * @typedef {{group_id: string, shard: number, position: number, has_majority: boolean, is_known_empty: boolean,
- *   home_site: string, full_sites: string[], reader_sites: string[], leader_site: string | null, problems: string[], replicas: Replica[]}} Group
+ *   home_site: string, full_sites: string[], reader_sites: string[], leader_site: string | null, is_deleted: boolean,
+ *   requests_per_second: number, conflicts_per_second: number, problems: string[], replicas: Replica[]}} Group
  */
 
 const REQUEST_TIMEOUT_MS = 10_000;
 
-/** @returns {Promise<State>} */
+/** @returns {Promise<{state: State, ageMs: number}>} */
 export async function fetchState() {
-  return (await fetchResponse("api/state")).json();
+  const response = await fetchResponse("api/state");
+  return { state: await response.json(), ageMs: 1_000 * Number(response.headers.get("Age")) };
+}
+
+/**
+ * @param {State} state
+ * @param {VoterState[]} voterStates
+ */
+export function listNodesInState({ cluster, availability }, ...voterStates) {
+  return cluster.nodes.filter((node) => voterStates.includes(availability.states_by_node[node.name]));
 }
 
 /**

@@ -1,60 +1,77 @@
-/** @import { Cluster, State } from "./state.js" */
+/** The row of figures. A total that lacks some nodes' part is shown as a lower bound, or as unknown. */
+
+/** @import { State } from "./state.js" */
 import { createBar, createElement, formatDuration, formatNumber, getElement, updateChildren } from "./dom.js";
+import { listNodesInState } from "./state.js";
 
 const QUEUE_LAG_WARNING_MS = 10_000;
+const UNKNOWN = "unknown";
 
-/**
- * Renders the page's header and the row of figures below it.
- * @param {State} state
- */
+/** @param {State} state */
 export function renderSummary(state) {
   const { cluster } = state;
-  const [healthClass, healthLabel] = classifyHealth(cluster);
   const traffic = state.history.at(-1)?.traffic;
-  const votingCount = cluster.nodes.filter((node) => node.is_voting).length;
-  updateChildren(getElement("health"), createElement("span", `badge ${healthClass}`, healthLabel));
-  getElement("cluster-name").textContent = `Cluster ${cluster.cluster_id} · shard map version ${cluster.shard_map_version}`;
+  const isPartial = listNodesInState(state, "UNKNOWN", "REPORTED_VOTING").length > 0;
+  const votingCount = listNodesInState(state, "VOTING", "REPORTED_VOTING").length;
+  const hasUnknownNodes = listNodesInState(state, "UNKNOWN").length > 0;
+  const commits = traffic?.commits;
   updateChildren(getElement("summary"),
-    createFigure("Fault tolerance", healthClass, [String(cluster.fault_tolerance), `of ${cluster.sites.length} sites`],
-      cluster.unavailable_shard_count > 0
-        ? `${formatNumber(cluster.unavailable_shard_count)} shards have no majority`
-        : "can still fail without an outage"),
-    createFigure("Voting nodes", votingCount < cluster.node_count ? "warning" : "", [String(votingCount), `of ${cluster.node_count}`],
-      `${cluster.live_node_count} answering`),
-    createFigure("Throughput", "", [formatNumber(traffic && traffic.reads.per_second + traffic.commits.per_second), "requests/s"],
-      `${formatNumber(traffic?.failures_per_second)} failures/s`),
-    createFigure("Commit latency", "", [formatNumber(traffic?.commits.p50_ms), "ms p50"],
-      `${formatNumber(traffic?.commits.p99_ms)} ms p99`),
+    createToleranceFigure(state, hasUnknownNodes),
+    createFigure("Voting nodes", votingCount < cluster.node_count ? "warning" : "",
+      [formatTotal(votingCount, hasUnknownNodes), `of ${cluster.node_count}`], `${cluster.live_node_count} answering`),
+    createFigure("Throughput", "", [formatTotal(traffic && traffic.reads.per_second + traffic.commits.per_second, isPartial), "requests/s"],
+      `failures/s: ${formatTotal(traffic?.failures_per_second, isPartial)}`),
+    createFigure("Commit latency", "", [commits?.p50_ms == null && isPartial ? UNKNOWN : formatNumber(commits?.p50_ms), "ms p50"],
+      commits?.p99_ms == null ? "no commit seen" : `${formatNumber(commits.p99_ms)} ms p99`),
     createCatchUpFigure(state),
     createFigure("Queue lag", cluster.oldest_message_age_ms > QUEUE_LAG_WARNING_MS ? "warning" : "",
-      [formatDuration(cluster.oldest_message_age_ms), "oldest message"],
-      `groups with queued messages: ${formatNumber(cluster.outbox_group_count)}`));
+      [formatTotal(cluster.oldest_message_age_ms, isPartial, formatDuration), "oldest message"],
+      `groups with queued messages: ${formatTotal(cluster.outbox_group_count, isPartial)}`));
 }
 
 /**
- * @param {Cluster} cluster
- * @returns {[className: string, label: string]}
+ * @param {number | undefined} total
+ * @param {boolean} isPartial
+ * @param {(value: number) => string} formatValue
  */
-function classifyHealth(cluster) {
-  if (cluster.unavailable_shard_count > 0) {
-    return ["critical", "Unavailable"];
+function formatTotal(total, isPartial, formatValue = formatNumber) {
+  return total === undefined || (isPartial && total === 0) ? UNKNOWN : (isPartial ? "≥ " : "") + formatValue(total);
+}
+
+/**
+ * @param {State} state
+ * @param {boolean} hasUnknownNodes
+ */
+function createToleranceFigure({ availability, cluster: { sites } }, hasUnknownNodes) {
+  const title = "Fault tolerance";
+  const unit = `of ${sites.length} sites`;
+  if (availability.refusing_shard_count > 0) {
+    return createFigure(title, "critical", ["0", unit], "the majority is lost");
   }
-  const isDegraded = cluster.fault_tolerance < Math.floor(cluster.sites.length / 2);
-  return isDegraded ? ["warning", "Degraded"] : ["good", "Healthy"];
+  return createFigure(title, availability.fault_tolerance < Math.floor(sites.length / 2) ? "warning" : "good",
+    [formatTotal(availability.fault_tolerance, hasUnknownNodes), unit],
+    availability.unknown_shard_count > 0
+      ? `${formatNumber(availability.unknown_shard_count)} shards have no majority reachable from here`
+      : "can still fail without an outage");
 }
 
 /** @param {State} state */
 function createCatchUpFigure(state) {
-  const laggingCount = state.cluster.lagging_group_count;
+  const { cluster, unread_change_count: changeCount } = state;
+  const backlogCount = cluster.lagging_group_count;
   const { groups_per_second: rate, seconds_left: secondsLeft } = state.catch_up;
+  // A node learns what it lacks only from its peers' change lists.
+  const isPartial = changeCount > 0 || cluster.nodes.some((node) => !node.is_voting);
   /** @type {[string, string]} */
-  const value = [formatNumber(laggingCount), "lagging groups"];
-  if (laggingCount === 0) {
-    return createFigure("Catch-up", "", value, state.cluster.is_fully_replicated ? "fully replicated" : "not fully replicated");
+  const value = [formatTotal(backlogCount - changeCount, isPartial), "replicas behind"];
+  if (backlogCount === 0) {
+    const note = cluster.is_fully_replicated ? "fully replicated" : "not fully replicated";
+    return createFigure("Catch-up", "", value, isPartial ? "some nodes cannot report it" : note);
   }
-  const note = secondsLeft === null ? "not falling" : `${formatNumber(rate)}/s, about ${formatDuration(1_000 * secondsLeft)} left`;
-  const figure = createFigure("Catch-up", "warning", value, note);
-  figure.append(createBar(1 - laggingCount / state.peak_lagging_group_count));
+  const changeNote = changeCount === 0 ? "" : `${formatNumber(changeCount)} changes unread; `;
+  const rateNote = secondsLeft === null ? "not falling" : `${formatNumber(rate)}/s, about ${formatDuration(1_000 * secondsLeft)} left`;
+  const figure = createFigure("Catch-up", "warning", value, changeNote + rateNote);
+  figure.append(createBar(1 - backlogCount / state.peak_lagging_group_count));
   return figure;
 }
 
@@ -65,8 +82,8 @@ function createCatchUpFigure(state) {
  * @param {string} note
  */
 function createFigure(title, className, [value, unit], note) {
-  return createElement("div", className,
+  return createElement("div", value === UNKNOWN ? "unknown" : className,
     createElement("h2", "", title),
-    createElement("div", "value", value, createElement("small", "", unit)),
+    createElement("div", "value", value, createElement("small", "", value === UNKNOWN ? "" : unit)),
     createElement("div", "note", note));
 }

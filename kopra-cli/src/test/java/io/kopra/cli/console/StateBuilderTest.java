@@ -10,12 +10,14 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.cli.admin.CatchUp;
 import io.kopra.cli.admin.NodeStatuses;
+import io.kopra.cli.console.Availability.VoterState;
 import io.kopra.cli.console.ConsoleState.HotGroup;
 import io.kopra.cli.console.Traffic.Operation;
 import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.core.membership.ShardMaps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StateBuilderTest {
@@ -32,11 +34,12 @@ class StateBuilderTest {
                     .toList(),
             4);
 
-    private final StateBuilder builder = new StateBuilder();
+    private final StateBuilder builder = new StateBuilder("a");
     private final List<NodeStatus.Builder> nodes = SHARD_MAP.getMembersList().stream()
             .map(StateBuilderTest::createStatus)
             .toList();
     private long timeMs;
+    private int answeringCount = SITES.size();
 
     @Test
     void measuresOnlyTheRequestsSinceThePreviousStatus() {
@@ -93,6 +96,50 @@ class StateBuilderTest {
     }
 
     @Test
+    void usesWhatPeersKnowOfNodesThatDoNotAnswer() {
+        answeringCount = 1;
+        assertThat(addStatuses().availability())
+                .isEqualTo(new Availability(
+                        Map.of(
+                                "a1",
+                                VoterState.VOTING,
+                                "b1",
+                                VoterState.REPORTED_VOTING,
+                                "c1",
+                                VoterState.REPORTED_VOTING),
+                        1,
+                        4,
+                        0,
+                        0));
+        nodes.get(0).getPeersBuilder(0).setIsSuspected(true);
+        assertThat(addStatuses().availability())
+                .isEqualTo(new Availability(
+                        Map.of("a1", VoterState.VOTING, "b1", VoterState.SUSPECTED, "c1", VoterState.REPORTED_VOTING),
+                        0,
+                        4,
+                        0,
+                        0));
+        nodes.get(0).getPeersBuilder(1).setIsSuspected(true);
+        ConsoleState state = addStatuses();
+        assertThat(state.availability())
+                .isEqualTo(new Availability(
+                        Map.of("a1", VoterState.NOT_VOTING, "b1", VoterState.UNKNOWN, "c1", VoterState.UNKNOWN),
+                        0,
+                        4,
+                        0,
+                        4));
+        assertThat(state.history().getLast().isPartial()).isTrue();
+    }
+
+    @Test
+    void reportsRefusedWritesOnlyIfNoUnknownNodeCouldMakeAMajority() {
+        answeringCount = 2;
+        nodes.forEach(node -> node.setIsWalStalled(true));
+
+        assertThat(addStatuses().availability().refusingShardCount()).isEqualTo(4);
+    }
+
+    @Test
     void listsAForwardedGroupOnce() {
         nodes.get(0).addHottestGroupsBuilder().setGroupId("hot").setRequestsPerSecond(20);
         nodes.get(1).addHottestGroupsBuilder().setGroupId("hot").setRequestsPerSecond(50);
@@ -113,8 +160,9 @@ class StateBuilderTest {
     private ConsoleState addStatuses() {
         timeMs += 2_000;
         List<NodeResult<NodeStatus>> results = SHARD_MAP.getMembersList().stream()
-                .map(member ->
-                        new NodeResult<>(member, nodes.get(member.getSite()).build(), null))
+                .map(member -> member.getSite() < answeringCount
+                        ? new NodeResult<>(member, nodes.get(member.getSite()).build(), null)
+                        : new NodeResult<NodeStatus>(member, null, "no answer"))
                 .toList();
         return builder.addStatuses(new NodeStatuses(SHARD_MAP, results), timeMs);
     }
@@ -130,6 +178,7 @@ class StateBuilderTest {
                 .filter(site -> !site.equals(status.getSiteName()))
                 .forEach(site -> status.addPeersBuilder()
                         .setSiteName(site)
+                        .setNodeName(site + 1)
                         .setHasGrant(true)
                         .setRoundTripMicros(30_000));
         return status;

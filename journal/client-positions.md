@@ -39,14 +39,18 @@ These were compared by reasoning.
 - The watch history is keyed by client position, so a jump is a gap like any other.
 - A watch above its replica's position first makes the replica current, like a read. If it is still above, it is refused.
 
-## Two faults of the first version
+## Faults of the first version
 
-Both were found by reading, while the simulator's checker was being extended.
+All four treat positions from the two sides of a jump as comparable. The simulator's fault `POSITION_JUMP` found the third, in 3 of 1,700 seeds after
+1,200 others had passed. The rest were found by reading.
 
 - `AT_LEAST` compared numbers. After a jump, a replica at log position 5 is numerically above the old position 10, and would have
   answered without the caller's own surviving writes. A position from before the jump now gets a current read.
 - A stale resend was refused without an entry, because "no other copy can commit either". A leader that has not yet seen the new map
   could commit that copy. Such a refusal now commits an empty entry, whose frames carry the map to a majority.
+- A refusal that waits for a turn was released once its client position was at or below the commit position. After a jump that is true of an
+  uncommitted entry. The waiter now keeps its log position.
+- So does the record of a deletion. A replica that applied the deletion after a jump served the watch history before it.
 
 ## Not covered
 

@@ -52,3 +52,28 @@ that hides a position ends the watch with `POSITION_TOO_OLD`: an overwritten rec
 A replica that is behind could answer "no change" forever. If it has a mark above the watched position, or lacks the
 leases that would tell it so, the watch waits one lease duration at most and then fails with `UNAVAILABLE`, and the
 client moves to another site.
+
+## Uploads
+
+One 25 MB attachment pushed 103 MB to three watchers, and another user's upload overwrote the ring and ended a watch. The first needed
+a key range and a mode with positions only. For the second, these were compared by reasoning:
+
+| Option | Why not |
+|---|---|
+| Keep no large entry | A watch polls again after each response, so it would miss the second chunk of every upload |
+| A second ring for all large entries | An upload still evicts another user's 100 KB message |
+| Keep only keys, and read large values from the rows | Immune to uploads, but a watch becomes an asynchronous store read, and a large value that is overwritten at once is lost |
+| A quota for each group in the main ring, and an overflow ring past it (chosen) | The main ring shrinks by a quarter. Two groups that are both past their quota still evict each other's values |
+
+Entries of up to 4 KiB are exempt from the quota. Otherwise a busy calendar would pass it in seconds and share the overflow ring with uploads.
+An overflow entry leaves its keys in the main ring, so a watch of another range passes it after the values are gone.
+
+On a local three-site cluster, during one upload of 100 MiB:
+
+| Watch | Bytes of changes |
+|---|---|
+| Unfiltered | 104,869,046 |
+| Range without the chunks | 55 |
+| Positions only | 318 |
+
+After the upload, another group's earlier 100 KB write was still retained, and a new range watch from position 0 reached the end.

@@ -25,8 +25,8 @@ export function renderSummary(state) {
       commits?.p99_ms == null ? "no commit seen" : `${formatNumber(commits.p99_ms)} ms p99`),
     createCatchUpFigure(state),
     createFigure("Queue lag", cluster.oldest_message_age_ms > QUEUE_LAG_WARNING_MS ? "warning" : "",
-      [formatTotal(cluster.oldest_message_age_ms, isPartial, formatDuration), "oldest message"],
-      `groups with queued messages: ${formatTotal(cluster.outbox_group_count, isPartial)}`));
+      [formatTotal(cluster.oldest_message_age_ms, isPartial, formatDuration), "oldest"],
+      `sending groups: ${formatTotal(cluster.outbox_group_count, isPartial)}`));
 }
 
 /**

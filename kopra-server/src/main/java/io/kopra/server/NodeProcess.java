@@ -1,7 +1,7 @@
 package io.kopra.server;
 
 import io.kopra.server.config.NodeConfig;
-import io.kopra.server.observe.LogFormatter;
+import io.kopra.server.metrics.LogFormatter;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.security.Security;

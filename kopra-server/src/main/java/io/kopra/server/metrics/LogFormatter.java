@@ -1,0 +1,54 @@
+package io.kopra.server.metrics;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.gson.JsonObject;
+import java.util.Objects;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.Formatter;
+import java.util.logging.LogManager;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+
+/** Formats each log record as one line of JSON, so that no text in a message can pose as another record. */
+public final class LogFormatter extends Formatter {
+    /** Works in a shutdown hook too. */
+    public static final Logger SHUTDOWN_LOGGER = Logger.getAnonymousLogger();
+
+    private static final int MAX_GRPC_RECORDS_PER_SECOND = 10;
+
+    private final String nodeName;
+
+    LogFormatter(String nodeName) {
+        this.nodeName = nodeName;
+    }
+
+    /** Sends the process's logs to standard error in this format. */
+    public static void installHandler(String nodeName) {
+        LogManager.getLogManager().reset();
+        ConsoleHandler handler = new ConsoleHandler();
+        handler.setFormatter(new LogFormatter(nodeName));
+        // gRPC logs a stack trace for each stream of a broken connection, on the I/O thread that serves the others.
+        RateLimiter grpcRate = RateLimiter.create(MAX_GRPC_RECORDS_PER_SECOND);
+        handler.setFilter(logRecord ->
+                !String.valueOf(logRecord.getLoggerName()).startsWith("io.grpc.") || grpcRate.tryAcquire());
+        Logger.getLogger("").addHandler(handler);
+        // At exit, LogManager removes the handlers of the loggers that it knows, while the node is still stopping.
+        SHUTDOWN_LOGGER.setUseParentHandlers(false);
+        SHUTDOWN_LOGGER.addHandler(handler);
+    }
+
+    @Override
+    public String format(LogRecord logRecord) {
+        JsonObject line = new JsonObject();
+        line.addProperty("time", logRecord.getInstant().toString());
+        line.addProperty("level", logRecord.getLevel().getName());
+        line.addProperty("node", nodeName);
+        line.addProperty("logger", Objects.requireNonNullElse(logRecord.getLoggerName(), "io.kopra.server"));
+        line.addProperty("message", formatMessage(logRecord));
+        if (logRecord.getThrown() != null) {
+            line.addProperty("exception", Throwables.getStackTraceAsString(logRecord.getThrown()));
+        }
+        return line + "\n";
+    }
+}

@@ -1,0 +1,168 @@
+package io.kopra.server.metrics;
+
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
+import io.kopra.server.security.NodeTls;
+import io.kopra.storage.StorageStatistics;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node's Prometheus metrics. No label holds a group id or a key. docs/configuration.md lists them. */
+public final class NodeMetrics implements AutoCloseable {
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
+    private final Set<String> counterNames = new HashSet<>();
+    private final NodeMonitor monitor;
+    private final Supplier<Optional<StorageStatistics>> storageReader;
+    private final List<PeerGauge> peerGauges;
+
+    /** Read once for each scrape. */
+    private Optional<StorageStatistics> storage = Optional.empty();
+
+    private record PeerGauge(MultiGauge gauge, ToDoubleFunction<PeerStatus> value) {}
+
+    /** {@code storageReader} returns nothing while no storage is open. */
+    public NodeMetrics(
+            NodeMonitor monitor, Supplier<Optional<StorageStatistics>> storageReader, @Nullable NodeTls tls) {
+        this.monitor = monitor;
+        this.storageReader = storageReader;
+        Stream.of(
+                        gcMetrics,
+                        new JvmMemoryMetrics(),
+                        new JvmThreadMetrics(),
+                        new ProcessorMetrics(),
+                        new FileDescriptorMetrics(),
+                        new UptimeMetrics())
+                .forEach(binder -> binder.bindTo(registry));
+        registerStatusMeters();
+        registerStorageMeters();
+        peerGauges = List.of(
+                createPeerGauge("suspected", peer -> toNumber(peer.getIsSuspected())),
+                createPeerGauge("relayed", peer -> toNumber(peer.getIsRelayed())),
+                createPeerGauge("has.grant", peer -> toNumber(peer.getHasGrant())),
+                createPeerGauge("has.change.backlog", peer -> toNumber(peer.getHasChangeBacklog())),
+                createPeerGauge("round.trip.seconds", peer -> peer.getRoundTripMicros() / 1e6));
+        if (tls != null) {
+            registerGauge(
+                    "certificate.expiry.timestamp.seconds",
+                    () -> tls.getExpiry().getEpochSecond());
+        }
+    }
+
+    public MeterRegistry getRegistry() {
+        return registry;
+    }
+
+    /** Returns all metrics in the Prometheus text format. */
+    public synchronized String scrapeMetrics() {
+        storage = storageReader.get();
+        NodeStatus status = monitor.getStatus();
+        for (String name : status.getCountersMap().keySet()) {
+            if (counterNames.add(name)) {
+                FunctionCounter.builder(
+                                "kopra." + name,
+                                monitor,
+                                source -> source.getStatus().getCountersOrDefault(name, 0))
+                        .register(registry);
+            }
+        }
+        for (PeerGauge peerGauge : peerGauges) {
+            peerGauge.gauge.register(
+                    status.getPeersList().stream()
+                            .map(peer -> MultiGauge.Row.of(
+                                    Tags.of("peer", peer.getNodeName(), "site", peer.getSiteName()),
+                                    peerGauge.value.applyAsDouble(peer)))
+                            .toList(),
+                    true);
+        }
+        return registry.scrape();
+    }
+
+    @Override
+    public void close() {
+        gcMetrics.close();
+        registry.close();
+    }
+
+    private void registerStatusMeters() {
+        registerGauge("ready", () -> toNumber(monitor.isReady()));
+        registerStatusGauge("shard.map.version", NodeStatus::getShardMapVersion);
+        registerStatusGauge("shards", NodeStatus::getShardCount);
+        registerStatusGauge("joining.shards", NodeStatus::getJoiningShardCount);
+        registerStatusGauge("lagging.groups", NodeStatus::getLaggingGroupCount);
+        registerStatusGauge("outbox.groups", NodeStatus::getOutboxGroupCount);
+        registerStatusGauge("oldest.message.age.seconds", status -> status.getOldestMessageAgeMillis() / 1e3);
+        registerStatusGauge("dead.letters", NodeStatus::getDeadLetterCount);
+        registerStatusGauge("dead.letter.groups", NodeStatus::getDeadLetterGroupCount);
+        registerStatusGauge("wal.stalled", status -> toNumber(status.getIsWalStalled()));
+        registerStatusGauge("disk.full", status -> toNumber(status.getIsDiskFull()));
+    }
+
+    private void registerStorageMeters() {
+        registerStorageCounter(
+                "wal.syncs", statistics -> statistics.walCounters().syncCount());
+        registerStorageCounter(
+                "wal.sync.seconds", statistics -> statistics.walCounters().syncNanos() / 1e9);
+        registerStorageCounter(
+                "wal.written.bytes", statistics -> statistics.walCounters().writtenBytes());
+        registerStorageGauge("wal.bytes", StorageStatistics::liveWalBytes);
+        registerStorageGauge("disk.free.bytes", StorageStatistics::freeDiskBytes);
+        registerStorageGauge("store.unwritten.batches", StorageStatistics::unwrittenBatchCount);
+        registerStorageGauge(
+                "store.file.bytes", statistics -> statistics.store().tableFileBytes());
+        registerStorageGauge(
+                "store.memory.bytes", statistics -> statistics.store().memoryBytes());
+        registerStorageGauge(
+                "store.pending.compaction.bytes",
+                statistics -> statistics.store().pendingCompactionBytes());
+        registerStorageGauge(
+                "store.write.stalled", statistics -> toNumber(statistics.store().isWriteStalled()));
+    }
+
+    private void registerStatusGauge(String name, ToDoubleFunction<NodeStatus> value) {
+        registerGauge(name, () -> value.applyAsDouble(monitor.getStatus()));
+    }
+
+    private void registerStorageGauge(String name, ToDoubleFunction<StorageStatistics> value) {
+        registerGauge(name, () -> storage.map(value::applyAsDouble).orElse(Double.NaN));
+    }
+
+    private void registerStorageCounter(String name, ToDoubleFunction<StorageStatistics> value) {
+        FunctionCounter.builder(
+                        "kopra." + name,
+                        this,
+                        metrics -> metrics.storage.map(value::applyAsDouble).orElse(0.0))
+                .register(registry);
+    }
+
+    private void registerGauge(String name, Supplier<Number> value) {
+        Gauge.builder("kopra." + name, value).register(registry);
+    }
+
+    private PeerGauge createPeerGauge(String name, ToDoubleFunction<PeerStatus> value) {
+        return new PeerGauge(MultiGauge.builder("kopra.peer." + name).register(registry), value);
+    }
+
+    private static int toNumber(boolean isTrue) {
+        return isTrue ? 1 : 0;
+    }
+}

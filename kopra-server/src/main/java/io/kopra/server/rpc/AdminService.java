@@ -1,0 +1,144 @@
+package io.kopra.server.rpc;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.CollectStatusesRequest;
+import io.kopra.api.proto.CollectStatusesResponse;
+import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GetStatusRequest;
+import io.kopra.api.proto.InitializeResponse;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.Node;
+import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Priority;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The operator API. */
+public final class AdminService extends AdminGrpc.AdminImplBase {
+    private static final int MAX_QUEUED_CALLS = 4096;
+
+    private final EventLoop loop;
+    private final Node node;
+    private final Supplier<NodeStatus> statusReader;
+    private final StatusCollector statusCollector;
+    private final BackupTasks backupTasks;
+    private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
+
+    /** {@code statusReader} is called on the event loop. */
+    public AdminService(
+            EventLoop loop,
+            Node node,
+            Supplier<NodeStatus> statusReader,
+            StatusCollector statusCollector,
+            BackupTasks backupTasks) {
+        this.loop = loop;
+        this.node = node;
+        this.statusReader = statusReader;
+        this.statusCollector = statusCollector;
+        this.backupTasks = backupTasks;
+    }
+
+    @Override
+    public void initialize(ShardMap shardMap, StreamObserver<InitializeResponse> responses) {
+        runOnLoop(Priority.CONTROL, responses, onResult -> {
+            try {
+                node.initializeNode(shardMap, () -> onResult.accept(InitializeResponse.getDefaultInstance()));
+            } catch (IllegalStateException e) {
+                sendError(responses, Status.FAILED_PRECONDITION, e.getMessage());
+            } catch (IllegalArgumentException e) {
+                sendError(responses, Status.INVALID_ARGUMENT, e.getMessage());
+            }
+        });
+    }
+
+    @Override
+    public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {
+        if (request.getCollectsGarbage()) {
+            System.gc();
+        }
+        runOnLoop(Priority.CONTROL, responses, onResult -> onResult.accept(statusReader.get()));
+    }
+
+    @Override
+    public void collectStatuses(CollectStatusesRequest request, StreamObserver<CollectStatusesResponse> responses) {
+        statusCollector.startCollection(request, (ServerCallStreamObserver<CollectStatusesResponse>) responses);
+    }
+
+    @Override
+    public void describeReplica(DescribeReplicaRequest request, StreamObserver<ReplicaStatus> responses) {
+        runOnLoop(Priority.CLIENT, responses, onResult -> node.describeReplica(request, onResult));
+    }
+
+    @Override
+    public void listGroups(ListGroupsRequest request, StreamObserver<ListGroupsResponse> responses) {
+        runOnLoop(Priority.CLIENT, responses, onResult -> node.listGroups(request, onResult));
+    }
+
+    @Override
+    public void changeMembership(MembershipChange change, StreamObserver<ShardMap> responses) {
+        runOnLoop(Priority.CONTROL, responses, onResult -> {
+            Consumer<@Nullable RequestError> onFinished = error -> {
+                if (error == null) {
+                    onResult.accept(Objects.requireNonNull(node.getShardMap()));
+                } else {
+                    boolean isRefusal = error.getCode() == ErrorCode.INVALID_REQUEST;
+                    sendError(
+                            responses, isRefusal ? Status.FAILED_PRECONDITION : Status.UNAVAILABLE, error.getMessage());
+                }
+            };
+            try {
+                node.changeMembership(change, onFinished);
+            } catch (KopraException e) {
+                onFinished.accept(e.getError());
+            }
+        });
+    }
+
+    @Override
+    public void runBackupTask(BackupTask task, StreamObserver<BackupTaskResult> responses) {
+        backupTasks.startTask(task, (ServerCallStreamObserver<BackupTaskResult>) responses);
+    }
+
+    private <T> void runOnLoop(Priority priority, StreamObserver<T> responses, Consumer<Consumer<T>> operation) {
+        if (!queuePermits.tryAcquire()) {
+            sendError(responses, Status.RESOURCE_EXHAUSTED, MAX_QUEUED_CALLS + " admin calls are already queued");
+            return;
+        }
+        // With a handler, a response to a cancelled call is discarded. Without one, it throws on the event loop.
+        ((ServerCallStreamObserver<T>) responses).setOnCancelHandler(() -> {});
+        loop.submitEvent(priority, () -> {
+            queuePermits.release();
+            try {
+                operation.accept(result -> {
+                    responses.onNext(result);
+                    responses.onCompleted();
+                });
+            } catch (KopraException e) {
+                sendError(
+                        responses,
+                        e.getCode() == ErrorCode.UNAVAILABLE ? Status.UNAVAILABLE : Status.INVALID_ARGUMENT,
+                        e.getError().getMessage());
+            }
+        });
+    }
+
+    private static void sendError(StreamObserver<?> responses, Status status, @Nullable String message) {
+        responses.onError(status.withDescription(message).asException());
+    }
+}

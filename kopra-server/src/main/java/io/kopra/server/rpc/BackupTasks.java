@@ -1,0 +1,104 @@
+package io.kopra.server.rpc;
+
+import com.google.common.base.Suppliers;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.repository.Repository;
+import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ObjectStore;
+import io.kopra.backup.task.TaskExecutor;
+import io.kopra.client.ClientConfig;
+import io.kopra.client.KopraClient;
+import io.kopra.server.config.NodeConfig.NetworkConfig;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Runs an operator's backup tasks. Each is a client of this node, so it is admitted and throttled like any other. */
+public final class BackupTasks {
+    private static final int MAX_CONCURRENT_TASKS = 8;
+
+    /** Most reads are local, so few hide their latency. */
+    private static final int MAX_CONCURRENT_COPIES = 8;
+
+    private final NetworkConfig network;
+    private final Supplier<ShardMap> shardMapReader;
+    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_TASKS);
+    private final Supplier<TaskExecutor> executor = Suppliers.memoize(() -> new TaskExecutor(MAX_CONCURRENT_COPIES));
+
+    /** {@code shardMapReader} may be called on any thread. */
+    public BackupTasks(NetworkConfig network, Supplier<ShardMap> shardMapReader) {
+        this.network = network;
+        this.shardMapReader = shardMapReader;
+    }
+
+    /** Answers on a new thread. Cancelling the call stops the task. */
+    void startTask(BackupTask task, ServerCallStreamObserver<BackupTaskResult> responses) {
+        if (!permits.tryAcquire()) {
+            responses.onError(Status.RESOURCE_EXHAUSTED
+                    .withDescription(MAX_CONCURRENT_TASKS + " backup tasks are already running")
+                    .asException());
+            return;
+        }
+        Thread thread = Thread.ofPlatform().name("kopra-backup").daemon().unstarted(() -> {
+            BackupTaskResult result;
+            try {
+                result = executeTask(task);
+            } catch (RuntimeException failure) {
+                result = describeFailure(failure);
+            } finally {
+                permits.release();
+            }
+            responses.onNext(result);
+            responses.onCompleted();
+        });
+        responses.setOnCancelHandler(thread::interrupt);
+        thread.start();
+    }
+
+    private BackupTaskResult executeTask(BackupTask task) {
+        try (Repository repository = new Repository(ObjectStore.openStore(task.getLocation()));
+                KopraClient client = new KopraClient(createClientConfig())) {
+            if (!task.hasRelease()) {
+                // Fails if this node's directory is not the one that the command sees.
+                repository.readStartedManifest(task.getBackupId());
+            }
+            return executor.get().executeTask(task, () -> repository, () -> client);
+        }
+    }
+
+    private ClientConfig createClientConfig() {
+        ShardMap shardMap = shardMapReader.get();
+        String siteName = shardMap.getMembersList().stream()
+                .filter(member -> member.getAddress().equals(network.address()))
+                .map(member -> shardMap.getSites(member.getSite()).getName())
+                .findAny()
+                .orElseThrow(() -> new KopraException(ErrorCode.UNAVAILABLE, "The node is not a member of a cluster"));
+        return new ClientConfig(
+                siteName,
+                Map.of(siteName, List.of(network.address())),
+                network.tls(),
+                Map.of(siteName, network.dialAddresses()));
+    }
+
+    private static BackupTaskResult describeFailure(RuntimeException failure) {
+        BackupTaskResult.Builder result =
+                BackupTaskResult.newBuilder().setErrorMessage(String.valueOf(failure.getMessage()));
+        switch (failure) {
+            case BackupException exception -> result.setErrorCode(exception.getCode());
+            case KopraException exception ->
+                result.setErrorCode(exception.getCode().name())
+                        .setErrorMessage(exception.getError().getMessage());
+            case UncheckedIOException _ -> result.setErrorCode("IO_ERROR");
+            default -> result.setErrorCode("INTERNAL").setErrorMessage(failure.toString());
+        }
+        return result.build();
+    }
+}

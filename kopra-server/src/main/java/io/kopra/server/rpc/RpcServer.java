@@ -1,0 +1,127 @@
+package io.kopra.server.rpc;
+
+import static io.kopra.server.security.AccessControl.requireRole;
+
+import com.google.common.base.Throwables;
+import io.grpc.BindableService;
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionService;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.kopra.api.proto.KopraGrpc;
+import io.kopra.client.config.Addresses;
+import io.kopra.client.config.Channels;
+import io.kopra.core.environment.Network;
+import io.kopra.server.peer.AcceptedSockets;
+import io.kopra.server.peer.IoThreads;
+import io.kopra.server.peer.PeerService;
+import io.kopra.server.security.AccessControl;
+import io.kopra.server.security.Identity.Role;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The node's one gRPC port. Handlers run on the I/O threads and never block. */
+public final class RpcServer {
+    /** Allows one connection to carry 100,000 watch streams. */
+    private static final int MAX_CALLS_PER_CONNECTION = 1 << 17;
+
+    /** Finds the connections of hosts that have disappeared. */
+    private static final int KEEPALIVE_SECONDS = 30;
+
+    private static final int MIN_CLIENT_KEEPALIVE_SECONDS = 1;
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The services of one node. */
+    public record Services(KopraService kopra, BindableService admin, PeerService peer) {}
+
+    private final HealthStatusManager health = new HealthStatusManager();
+    private final UnfinishedMessages unfinishedMessages = new UnfinishedMessages();
+    private final ConnectionLimiter connectionLimiter;
+    private final Server server;
+
+    /** Listens at once. {@code sslContext} is null for plaintext, where every caller has every permission. */
+    public RpcServer(
+            String listenAddress,
+            @Nullable SslContext sslContext,
+            IoThreads ioThreads,
+            Services services,
+            ConnectionLimits limits)
+            throws IOException {
+        setServing(false);
+        InetSocketAddress address = Addresses.parseAddress(listenAddress);
+        AcceptedSockets sockets = new AcceptedSockets();
+        connectionLimiter = new ConnectionLimiter(limits, sockets);
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(address.getHostString(), address.getPort()))
+                .channelFactory(() -> sockets.createServerSocket(connectionLimiter::startHandshake))
+                .bossEventLoopGroup(ioThreads.getGroup())
+                .workerEventLoopGroup(ioThreads.getGroup())
+                .directExecutor()
+                .sslContext(sslContext)
+                .flowControlWindow(Channels.FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(Network.MAX_FRAME_BYTES)
+                .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                // Size limits are checked before decoding, which needs each message's uncompressed size.
+                .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addStreamTracerFactory(unfinishedMessages)
+                .addStreamTracerFactory(new AuxiliaryCalls())
+                .addTransportFilter(new AccessControl(sslContext == null))
+                .addTransportFilter(services.kopra().createConnectionFilter(ioThreads))
+                .addTransportFilter(connectionLimiter)
+                .intercept(connectionLimiter)
+                .addService(requireRole(Role.CLIENT, services.kopra().bindService()))
+                .addService(requireRole(Role.CLIENT, health.getHealthService().bindService()))
+                .addService(requireRole(
+                        Role.CLIENT, ProtoReflectionServiceV1.newInstance().bindService()))
+                .addService(requireRole(Role.CLIENT, createAlphaReflectionService()))
+                .addService(requireRole(Role.ADMIN, services.admin().bindService()))
+                .addService(requireRole(Role.NODE, services.peer().bindService(sockets)))
+                .build();
+        try {
+            server.start();
+        } catch (IOException e) {
+            throw new IOException(
+                    "Cannot listen on " + listenAddress + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+    }
+
+    @SuppressWarnings("deprecation") // Python's reflection client knows only v1alpha.
+    private static ServerServiceDefinition createAlphaReflectionService() {
+        return ProtoReflectionService.newInstance().bindService();
+    }
+
+    /** Sets what the gRPC health service reports. */
+    public void setServing(boolean isServing) {
+        ServingStatus status = isServing ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+        health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+        health.setStatus(KopraGrpc.SERVICE_NAME, status);
+    }
+
+    /** Returns the bytes of the messages that clients have begun to send and not finished. */
+    public long getUnfinishedBytes() {
+        return unfinishedMessages.getTotalBytes();
+    }
+
+    /** Returns the bytes that count toward {@link ConnectionLimits#maxBytes}. */
+    public long getConnectionBytes() {
+        return connectionLimiter.getTotalBytes();
+    }
+
+    /** Closes the port and every connection. */
+    public void stop() throws InterruptedException {
+        server.shutdownNow().awaitTermination(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+}

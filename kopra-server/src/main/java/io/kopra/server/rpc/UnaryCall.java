@@ -1,0 +1,45 @@
+package io.kopra.server.rpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.Response;
+import io.kopra.server.loop.EventLoop;
+import java.io.InputStream;
+
+/** {@code Kopra.Execute}. */
+final class UnaryCall extends SingleRequestCall {
+
+    UnaryCall(ServerCall<InputStream, Response> call, EventLoop loop, RequestQueue requests) {
+        super(call, loop, requests);
+    }
+
+    @Override
+    void handleRequest(InputStream message) {
+        RequestQueue.Submission submission = createSubmission();
+        Response refusal;
+        try {
+            refusal = submission.addEncodedRequest(RequestDecoder.readRequest(message), null);
+        } catch (KopraException e) {
+            refusal = submission.createRefusal(0, e.getError());
+        }
+        submission.flush();
+        if (refusal != null) {
+            sendResponse(refusal);
+        }
+    }
+
+    @Override
+    void handleResponse(Response response, long arrivalNanos) {
+        runOnIoThreadAfterIteration(() -> sendResponse(response));
+    }
+
+    private void sendResponse(Response response) {
+        if (!isClosed()) {
+            call.sendHeaders(new Metadata());
+            sendMessage(response);
+            closeCall(Status.OK);
+        }
+    }
+}

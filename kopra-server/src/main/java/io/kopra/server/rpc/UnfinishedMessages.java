@@ -1,0 +1,89 @@
+package io.kopra.server.rpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.kopra.core.proto.PeerTransportGrpc;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the bytes of messages that clients have begun to send and not finished. gRPC buffers each message whole, and
+ * limits neither their number nor their age. A stream that would pass a limit ends with {@code RESOURCE_EXHAUSTED}.
+ */
+final class UnfinishedMessages extends ServerStreamTracer.Factory {
+    /** Over all connections. The buffers are direct memory, whose default limit is the heap size. */
+    static final long MAX_TOTAL_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 4, 64 << 20, 256 << 20);
+
+    static final long MAX_CONNECTION_BYTES = MAX_TOTAL_BYTES / 2;
+
+    /** A connection may always hold this much, so that other clients cannot stop its batches of small requests. */
+    private static final long RESERVED_CONNECTION_BYTES = 1 << 20;
+
+    private static final ServerStreamTracer PEER_TRACER = new ServerStreamTracer() {};
+
+    private final AtomicLong totalBytes = new AtomicLong();
+
+    long getTotalBytes() {
+        return totalBytes.get();
+    }
+
+    @Override
+    public ServerStreamTracer newServerStreamTracer(String fullMethodName, Metadata headers) {
+        boolean isPeerStream =
+                fullMethodName.equals(PeerTransportGrpc.getStreamFramesMethod().getFullMethodName());
+        return isPeerStream ? PEER_TRACER : new MessageTracer();
+    }
+
+    /** Runs on its connection's I/O thread. */
+    private final class MessageTracer extends ServerStreamTracer {
+        /** Null before the call starts and after it ends, when gRPC buffers nothing more for it. */
+        private @Nullable ClientConnection connection;
+
+        private long messageBytes;
+
+        @Override
+        public void serverCallStarted(ServerCallInfo<?, ?> call) {
+            connection = ClientConnection.getConnection(call.getAttributes());
+        }
+
+        @Override
+        public void inboundWireSize(long byteCount) {
+            if (connection == null) {
+                return;
+            }
+            messageBytes += byteCount;
+            long connectionBytes = connection.addUnfinishedBytes(byteCount);
+            long nodeBytes = totalBytes.addAndGet(byteCount);
+            if (connectionBytes > MAX_CONNECTION_BYTES
+                    || (connectionBytes > RESERVED_CONNECTION_BYTES && nodeBytes > MAX_TOTAL_BYTES)) {
+                releaseMessage();
+                // gRPC resets the stream and frees its buffers, as it does for a message above the size limit.
+                throw Status.RESOURCE_EXHAUSTED
+                        .withDescription(
+                                "Unfinished messages hold %d bytes of this connection's limit of %d, and %d of the node's %d"
+                                        .formatted(connectionBytes, MAX_CONNECTION_BYTES, nodeBytes, MAX_TOTAL_BYTES))
+                        .asRuntimeException();
+            }
+        }
+
+        @Override
+        public void inboundMessageRead(int sequenceNumber, long wireBytes, long uncompressedBytes) {
+            releaseMessage();
+        }
+
+        @Override
+        public void streamClosed(Status status) {
+            releaseMessage();
+            connection = null;
+        }
+
+        private void releaseMessage() {
+            if (connection != null) {
+                long _ = connection.addUnfinishedBytes(-messageBytes);
+                totalBytes.addAndGet(-messageBytes);
+                messageBytes = 0;
+            }
+        }
+    }
+}

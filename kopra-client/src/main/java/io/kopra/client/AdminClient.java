@@ -21,11 +21,13 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.client.transport.FramedStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -185,11 +187,19 @@ public final class AdminClient implements AutoCloseable {
             case INVALID_ARGUMENT, FAILED_PRECONDITION, ALREADY_EXISTS -> ErrorCode.INVALID_REQUEST;
             default -> ErrorCode.UNAVAILABLE;
         };
-        return new KopraException(
-                code, channelFactory.describeNode(address) + ": " + BatchStream.describeStatus(status));
+        return new KopraException(code, channelFactory.describeNode(address) + ": " + describeStatus(status));
     }
 
     private static Throwable unwrapFailure(Throwable failure) {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+    }
+
+    private static String describeStatus(Status status) {
+        if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+            return "no answer within the timeout";
+        }
+        return status.getCause() == null
+                ? Objects.requireNonNullElse(status.getDescription(), "the call ended with " + status.getCode())
+                : FramedStream.describeFailure(status.getCause());
     }
 }

@@ -1,36 +1,38 @@
 package io.kopra.client;
 
-import com.google.common.base.Throwables;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ClientStreamTracer;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.Status;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
-import io.netty.channel.EventLoop;
-import java.nio.channels.ClosedChannelException;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.StreamHello;
+import io.kopra.api.proto.StreamKind;
+import io.kopra.client.transport.ClientProtocol;
+import io.kopra.client.transport.FrameType;
+import io.kopra.client.transport.FramedStream;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * One connection with one {@code ExecuteBatches} stream. It holds requests until the stream is established, so that a
+ * The client's end of one framed stream. It holds requests until the stream is established, so that a
  * failure to connect proves that they were not sent. Used only on the event loop.
  */
-final class BatchStream {
+final class BatchStream extends FramedStream {
     /** Receives exactly one {@code handleCopyEnd} for each enqueued operation. */
     interface Listener {
         /** Returns the cluster that requests are meant for, or an empty string if that is not yet known. */
@@ -39,6 +41,8 @@ final class BatchStream {
         void handleConnected(BatchStream stream);
 
         void handleBatch(BatchStream stream, long shardMapVersion);
+
+        void handleShardMap(ShardMap shardMap);
 
         /** The operation's retry state has recorded how the copy ended, and returned {@code step}. */
         void handleCopyEnd(Operation operation, RetryState.Step step);
@@ -51,17 +55,14 @@ final class BatchStream {
     private static final int MAX_BATCH_BYTES = 256 << 10;
 
     /** Requests stay in the queue, where they can still be rerouted, while this much awaits the socket. */
-    private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
+    private static final WriteBufferWaterMark UNWRITTEN_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
     /** How long after a request's timeout the node's response may still arrive. */
     private static final long RESPONSE_GRACE_MILLIS = 500;
 
     private final String nodeDescription;
-    private final ManagedChannel channel;
     private final FlushScheduler flushScheduler;
-    private final FlushPacer pacer;
     private final Listener listener;
-    private final ClientCall<RequestBatch, ResponseBatch> call;
     private final Queue<Operation> unsentOperations = new ArrayDeque<>();
     private final Map<Long, Operation> sentOperations = new HashMap<>();
     private long lastRequestId;
@@ -70,34 +71,27 @@ final class BatchStream {
     private boolean isFlushScheduled;
     private boolean isConnected;
     private boolean isHoldingRequests;
-    private boolean isClosed;
-    private volatile boolean hasReceivedBytes;
+    private boolean hasReceivedBytes;
 
-    BatchStream(
-            String nodeDescription,
-            ManagedChannel channel,
-            EventLoop eventLoop,
-            FlushScheduler flushScheduler,
-            FlushPacer pacer,
-            Listener listener) {
+    BatchStream(String nodeDescription, FlushScheduler flushScheduler, Listener listener) {
+        super(Limits.MAX_WIRE_MESSAGE_BYTES);
         this.nodeDescription = nodeDescription;
-        this.channel = channel;
         this.flushScheduler = flushScheduler;
-        this.pacer = pacer;
         this.listener = listener;
-        // The callbacks already come from this thread; queueing them keeps them from re-entering a caller.
-        call = channel.newCall(
-                KopraGrpc.getExecuteBatchesMethod(),
-                CallOptions.DEFAULT
-                        .withExecutor(eventLoop)
-                        .withOnReadyThreshold(MAX_UNWRITTEN_BYTES)
-                        .withStreamTracerFactory(new ProgressTracerFactory()));
-        call.start(new CallListener(), new Metadata());
-        call.request(Integer.MAX_VALUE);
     }
 
-    ManagedChannel getChannel() {
-        return channel;
+    void sendHello(StreamKind kind) {
+        getChannel().config().setWriteBufferWaterMark(UNWRITTEN_BYTES);
+        sendFrame(
+                FrameType.HELLO,
+                StreamHello.newBuilder()
+                        .setKind(kind)
+                        .setVersion(ClientProtocol.VERSION)
+                        .build());
+    }
+
+    void requestShardMap() {
+        sendFrame(FrameType.SHARD_MAP, GetShardMapRequest.getDefaultInstance());
     }
 
     boolean isConnected() {
@@ -126,12 +120,16 @@ final class BatchStream {
         }
         isFlushScheduled = true;
         // A caller with one request at a time gains nothing from waiting.
-        boolean isIdle = sentOperations.size() == sentWatchCount;
-        flushScheduler.scheduleFlush(this::runScheduledFlush, isIdle ? 0 : pacer.reserveWrite(System.nanoTime()));
+        if (sentOperations.size() == sentWatchCount) {
+            getChannel().eventLoop().execute(this::runScheduledFlush);
+        } else {
+            flushScheduler.scheduleFlush(this::runScheduledFlush);
+        }
     }
 
     void sendProbe() {
-        call.sendMessage(
+        sendFrame(
+                FrameType.DATA,
                 RequestBatch.newBuilder().setSentNanos(System.nanoTime()).build());
     }
 
@@ -172,12 +170,50 @@ final class BatchStream {
         }
     }
 
-    void close(String cause) {
-        if (isClosed) {
-            return;
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        hasReceivedBytes = true;
+        super.channelRead(context, message);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (isConnected && context.channel().isWritable()) {
+            context.executor().execute(this::flushOperations);
         }
-        isClosed = true;
-        channel.shutdownNow();
+    }
+
+    @Override
+    protected void handleFrame(FrameType type, ByteBuffer payload) throws IOException {
+        switch (type) {
+            case HELLO -> {
+                isConnected = true;
+                listener.handleConnected(this);
+                flushOperations();
+            }
+            case DATA -> handleBatch(ResponseBatch.parseFrom(payload));
+            case SHARD_MAP -> listener.handleShardMap(ShardMap.parseFrom(payload));
+            case KEEPALIVE, ERROR -> {}
+        }
+    }
+
+    /** A node that denies the hello would deny each request. After the hello, it may have executed those that were sent. */
+    @Override
+    protected void handleError(RequestError error) {
+        List<Operation> deniedOperations = new ArrayList<>();
+        if (!isConnected && error.getCode() == ErrorCode.PERMISSION_DENIED) {
+            deniedOperations.addAll(unsentOperations);
+            unsentOperations.clear();
+        }
+        closeStream(error.getMessage());
+        Response denial =
+                RetryState.createErrorResponse(ErrorCode.PERMISSION_DENIED, describeFailure(error.getMessage()));
+        deniedOperations.forEach(
+                operation -> listener.handleCopyEnd(operation, operation.retryState.handleResponse(denial)));
+    }
+
+    @Override
+    protected void handleClose(String cause) {
         listener.handleClosed(this, describeFailure(cause));
         loseOperations(List.copyOf(sentOperations.keySet()), cause);
         releaseUnsentOperations(operation -> true, cause);
@@ -187,18 +223,15 @@ final class BatchStream {
         return nodeDescription + ": " + cause;
     }
 
-    static String describeStatus(Status status) {
-        if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
-            return "no answer within the timeout";
+    private void handleBatch(ResponseBatch batch) {
+        listener.handleBatch(this, batch.getShardMapVersion());
+        for (Response response : batch.getResponsesList()) {
+            endCopy(response.getRequestId(), retryState -> retryState.handleResponse(response));
         }
-        Throwable cause = status.getCause() == null ? null : Throwables.getRootCause(status.getCause());
-        if (cause instanceof ClosedChannelException) {
-            return "the connection was closed";
+        if (isHoldingRequests) {
+            isHoldingRequests = false;
+            flushOperations();
         }
-        String detail = cause == null
-                ? status.getDescription()
-                : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-        return detail == null ? "the stream ended with " + status.getCode() : detail;
     }
 
     private void runScheduledFlush() {
@@ -207,16 +240,18 @@ final class BatchStream {
     }
 
     private void flushOperations() {
-        while (!unsentOperations.isEmpty() && !isHoldingRequests && call.isReady()) {
+        while (!unsentOperations.isEmpty() && !isHoldingRequests && getChannel().isWritable()) {
             long nowNanos = System.nanoTime();
             RequestBatch.Builder batch = RequestBatch.newBuilder().setClusterId(listener.getClusterId());
             int byteCount = 0;
-            while (byteCount < MAX_BATCH_BYTES && !unsentOperations.isEmpty()) {
+            while (byteCount < MAX_BATCH_BYTES
+                    && batch.getRequestsCount() < ClientProtocol.MAX_BATCH_REQUESTS
+                    && !unsentOperations.isEmpty()) {
                 Operation operation = unsentOperations.remove();
                 byteCount += operation.byteCount;
                 batch.addRequests(registerCopy(operation, nowNanos));
             }
-            call.sendMessage(batch.setSentNanos(System.nanoTime()).build());
+            sendFrame(FrameType.DATA, batch.setSentNanos(System.nanoTime()).build());
         }
     }
 
@@ -252,74 +287,6 @@ final class BatchStream {
         if (operation != null) {
             sentWatchCount -= operation.getRequest().hasWatch() ? 1 : 0;
             listener.handleCopyEnd(operation, recordEnd.apply(operation.retryState));
-        }
-    }
-
-    /** The node rejected the whole stream, so it executed none of its requests. */
-    private void denyOperations(String cause) {
-        Response denial = RetryState.createErrorResponse(ErrorCode.PERMISSION_DENIED, describeFailure(cause));
-        for (long requestId : List.copyOf(sentOperations.keySet())) {
-            endCopy(requestId, retryState -> retryState.handleResponse(denial));
-        }
-    }
-
-    private final class CallListener extends ClientCall.Listener<ResponseBatch> {
-        private boolean isStreamAccepted;
-
-        @Override
-        public void onReady() {
-            if (isClosed) {
-                return;
-            }
-            if (!isConnected) {
-                isConnected = true;
-                listener.handleConnected(BatchStream.this);
-            }
-            flushOperations();
-        }
-
-        @Override
-        public void onHeaders(Metadata headers) {
-            isStreamAccepted = true;
-        }
-
-        @Override
-        public void onMessage(ResponseBatch batch) {
-            if (isClosed) {
-                return;
-            }
-            hasReceivedBytes = true;
-            listener.handleBatch(BatchStream.this, batch.getShardMapVersion());
-            for (Response response : batch.getResponsesList()) {
-                endCopy(response.getRequestId(), retryState -> retryState.handleResponse(response));
-            }
-            if (isHoldingRequests) {
-                isHoldingRequests = false;
-                flushOperations();
-            }
-        }
-
-        @Override
-        public void onClose(Status status, Metadata trailers) {
-            Status.Code code = status.getCode();
-            if (!isStreamAccepted && (code == Status.Code.PERMISSION_DENIED || code == Status.Code.UNAUTHENTICATED)) {
-                denyOperations(describeStatus(status));
-            }
-            close(describeStatus(status));
-        }
-    }
-
-    private final class ProgressTracerFactory extends ClientStreamTracer.Factory {
-        @Override
-        public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
-            return new ClientStreamTracer() {
-                @Override
-                public void inboundWireSize(long byteCount) {
-                    if (byteCount > 0) {
-                        hasReceivedBytes = true;
-                    }
-                }
-            };
         }
     }
 }

@@ -4,6 +4,8 @@ import io.grpc.ManagedChannel;
 import io.kopra.client.config.Channels;
 import io.kopra.client.config.ConfigException;
 import io.kopra.client.config.TlsFiles;
+import io.kopra.client.transport.FramedStream;
+import io.kopra.client.transport.StreamDialer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
@@ -43,19 +45,30 @@ final class ChannelFactory {
 
     /** A new channel uses renewed TLS files. Calls must not be concurrent. */
     ManagedChannel createChannel(String nodeAddress) {
-        try {
-            loadTlsFilesIfChanged();
-        } catch (ConfigException exception) {
-            LOGGER.log(System.Logger.Level.WARNING, "Keeping the previous TLS files: " + exception.getMessage());
-        }
+        reloadTlsFiles();
         return Channels.createChannelBuilder(nodeAddress, config.getDialAddress(nodeAddress), sslContext, eventLoops)
                 .build();
+    }
+
+    /** Like {@link #createChannel}; see {@link StreamDialer#connectStream}. */
+    void connectStream(FramedStream stream, String nodeAddress, Runnable onConnected) {
+        reloadTlsFiles();
+        new StreamDialer(getEventLoop(), sslContext, StreamDialer.HANDSHAKE_TIMEOUT_MILLIS)
+                .connectStream(stream, nodeAddress, config.getDialAddress(nodeAddress), onConnected);
     }
 
     /** Does not wait for the thread, which is a daemon. */
     @SuppressWarnings("FutureReturnValueIgnored")
     void stopEventLoop() {
         eventLoops.shutdownGracefully(SHUTDOWN_QUIET_MILLIS, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void reloadTlsFiles() {
+        try {
+            loadTlsFilesIfChanged();
+        } catch (ConfigException exception) {
+            LOGGER.log(System.Logger.Level.WARNING, "Keeping the previous TLS files: " + exception.getMessage());
+        }
     }
 
     private void loadTlsFilesIfChanged() {

@@ -5,13 +5,12 @@ import java.time.Duration;
 /**
  * Tuning of one client.
  *
- * @param batchInterval under load, the time between two writes to a site's only node. It grows with the square root
- *     of the site's node count, to three times as long. An idle connection does not wait.
+ * @param batchInterval under load, the time between two writes to a node. An idle connection does not wait.
  * @param maxInFlightRequests past this many unfinished reads and commits, a new one fails with {@code OVERLOADED}
  * @param maxInFlightBytes the same limit for the sum of their encoded sizes
  */
 public record ClientOptions(Duration batchInterval, int maxInFlightRequests, long maxInFlightBytes) {
-    public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofNanos(1_500_000), 65_536, 256 << 20);
+    public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofMillis(1), 65_536, 256 << 20);
 
     public ClientOptions {
         if (batchInterval.isNegative() || maxInFlightRequests <= 0 || maxInFlightBytes <= 0) {

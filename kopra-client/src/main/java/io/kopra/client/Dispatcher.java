@@ -1,12 +1,8 @@
 package io.kopra.client;
 
-import io.grpc.Channel;
-import io.grpc.stub.StreamObserver;
 import io.kopra.api.KopraException;
 import io.kopra.api.RequestValidator;
 import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.GetShardMapRequest;
-import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
@@ -25,7 +21,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends each request to node after node until its {@link RetryState} finishes or its deadline passes. */
 final class Dispatcher implements NodeEndpoint.Listener {
-    private static final long SHARD_MAP_TIMEOUT_SECONDS = 5;
     private static final long SHARD_MAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final String CLOSED_MESSAGE = "The client is closed";
 
@@ -51,18 +46,12 @@ final class Dispatcher implements NodeEndpoint.Listener {
         ChannelFactory channelFactory = new ChannelFactory(config, "kopra-client-" + config.site(), 1);
         channels = channelFactory;
         eventLoop = channelFactory.getEventLoop();
-        FlushScheduler scheduler = new FlushScheduler(eventLoop);
+        FlushScheduler scheduler = new FlushScheduler(eventLoop, options.batchInterval());
         flushScheduler = scheduler;
-        router = new Router(
-                config,
-                address -> new NodeEndpoint(address, channelFactory, scheduler, this::computeFlushIntervalNanos, this));
+        router = new Router(config, address -> new NodeEndpoint(address, channelFactory, scheduler, this));
         // The remaining quarter of the limit stays available to other groups.
         int maxHeldCount = options.maxInFlightRequests() - options.maxInFlightRequests() / 4;
         throttle = new CommitThrottle(eventLoop, maxHeldCount, this::routeOperation, this::finishOperation);
-    }
-
-    private long computeFlushIntervalNanos() {
-        return FlushPacer.computeIntervalNanos(options.batchInterval(), router.getSiteNodeCount());
     }
 
     RerunPermits getRerunPermits() {
@@ -152,28 +141,18 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     @Override
-    public void handleShardMapVersion(Channel channel, long version) {
+    public void handleShardMapVersion(BatchStream stream, long version) {
         if (version <= router.getShardMapVersion() || System.nanoTime() - nextShardMapFetchNanos < 0) {
             return;
         }
         nextShardMapFetchNanos = System.nanoTime() + SHARD_MAP_INTERVAL_NANOS;
-        KopraGrpc.newStub(channel)
-                .withExecutor(eventLoop)
-                .withDeadlineAfter(SHARD_MAP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .getShardMap(GetShardMapRequest.getDefaultInstance(), new StreamObserver<>() {
-                    @Override
-                    public void onNext(ShardMap shardMap) {
-                        router.adoptShardMap(shardMap);
-                    }
+        // If this is lost, the old routes still work by forwarding, and the next response repeats the version.
+        stream.requestShardMap();
+    }
 
-                    @Override
-                    public void onError(Throwable failure) {
-                        // The old routes still work by forwarding, and the next response repeats the version.
-                    }
-
-                    @Override
-                    public void onCompleted() {}
-                });
+    @Override
+    public void handleShardMap(ShardMap shardMap) {
+        router.adoptShardMap(shardMap);
     }
 
     private static CompletableFuture<RetryState> rejectOperation(Operation operation, ErrorCode code, String message) {

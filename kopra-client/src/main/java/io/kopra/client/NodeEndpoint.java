@@ -1,8 +1,8 @@
 package io.kopra.client;
 
-import io.grpc.Channel;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.StreamKind;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +17,10 @@ final class NodeEndpoint implements BatchStream.Listener {
 
         void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step);
 
-        /** {@code channel} leads to a node that has a shard map with this version. */
-        void handleShardMapVersion(Channel channel, long version);
+        /** {@code stream} leads to a node that has a shard map with this version. */
+        void handleShardMapVersion(BatchStream stream, long version);
+
+        void handleShardMap(ShardMap shardMap);
     }
 
     private static final long TICK_MILLIS = 100;
@@ -35,7 +37,6 @@ final class NodeEndpoint implements BatchStream.Listener {
     private final String address;
     private final ChannelFactory channels;
     private final FlushScheduler flushScheduler;
-    private final LongSupplier flushIntervalNanos;
     private final Listener listener;
     private final SlowStart slowStart = new SlowStart();
     private @Nullable BatchStream mainStream;
@@ -50,16 +51,10 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
 
-    NodeEndpoint(
-            String address,
-            ChannelFactory channels,
-            FlushScheduler flushScheduler,
-            LongSupplier flushIntervalNanos,
-            Listener listener) {
+    NodeEndpoint(String address, ChannelFactory channels, FlushScheduler flushScheduler, Listener listener) {
         this.address = address;
         this.channels = channels;
         this.flushScheduler = flushScheduler;
-        this.flushIntervalNanos = flushIntervalNanos;
         this.listener = listener;
     }
 
@@ -106,7 +101,7 @@ final class NodeEndpoint implements BatchStream.Listener {
         BatchStream stream = getMainStream();
         if (operation.byteCount > MAX_SMALL_REQUEST_BYTES) {
             if (bulkStream == null) {
-                bulkStream = openStream();
+                bulkStream = openStream(StreamKind.STREAM_KIND_CLIENT_BULK);
             }
             bulkIdleTickCount = 0;
             stream = bulkStream;
@@ -120,7 +115,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     void close(String cause) {
         if (mainStream != null) {
-            mainStream.close(cause);
+            mainStream.closeStream(cause);
         }
         closeBulkStream(cause);
     }
@@ -151,8 +146,13 @@ final class NodeEndpoint implements BatchStream.Listener {
                 hasAnswered = true;
                 roundTripNanos = Math.min(roundTripNanos, lastAnswerNanos - connectedNanos);
             }
-            listener.handleShardMapVersion(stream.getChannel(), shardMapVersion);
+            listener.handleShardMapVersion(stream, shardMapVersion);
         }
+    }
+
+    @Override
+    public void handleShardMap(ShardMap shardMap) {
+        listener.handleShardMap(shardMap);
     }
 
     @Override
@@ -181,27 +181,22 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private BatchStream getMainStream() {
         if (mainStream == null) {
-            mainStream = openStream();
+            mainStream = openStream(StreamKind.STREAM_KIND_CLIENT);
             silentTickCount = 0;
             scheduleTick();
         }
         return mainStream;
     }
 
-    private BatchStream openStream() {
-        FlushPacer pacer = new FlushPacer(flushIntervalNanos, System.nanoTime());
-        return new BatchStream(
-                channels.describeNode(address),
-                channels.createChannel(address),
-                channels.getEventLoop(),
-                flushScheduler,
-                pacer,
-                this);
+    private BatchStream openStream(StreamKind kind) {
+        BatchStream stream = new BatchStream(channels.describeNode(address), flushScheduler, this);
+        channels.connectStream(stream, address, () -> stream.sendHello(kind));
+        return stream;
     }
 
     private void closeBulkStream(String cause) {
         if (bulkStream != null) {
-            bulkStream.close(cause);
+            bulkStream.closeStream(cause);
         }
     }
 
@@ -245,7 +240,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private void checkSilence(BatchStream stream) {
         if (stream.isConnected()) {
             if (silentTickCount >= SILENCE_TICKS) {
-                stream.close("no answer for " + SILENCE_TICKS * TICK_MILLIS + " ms");
+                stream.closeStream("no answer for " + SILENCE_TICKS * TICK_MILLIS + " ms");
             } else if (silentTickCount == PROBE_TICKS) {
                 stream.sendProbe();
             }
@@ -255,7 +250,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             stream.releaseUnsentOperations(operation -> true, cause);
             closeBulkStream(cause);
             if (silentTickCount >= CONNECT_TIMEOUT_TICKS) {
-                stream.close(cause);
+                stream.closeStream(cause);
             }
         }
     }

@@ -36,7 +36,6 @@ final class Router {
     private final Map<String, NodeEndpoint> endpointsByAddress = new HashMap<>();
     private List<Route> routesByShard;
     private @Nullable ShardMap shardMap;
-    private int siteNodeCount = 1;
 
     Router(ClientConfig config, Function<String, NodeEndpoint> endpointFactory) {
         this.site = config.site();
@@ -54,11 +53,6 @@ final class Router {
 
     Collection<NodeEndpoint> getEndpoints() {
         return endpointsByAddress.values();
-    }
-
-    /** Returns how many nodes of the client's site hold shards, and at least 1. */
-    int getSiteNodeCount() {
-        return siteNodeCount;
     }
 
     String getClusterId() {
@@ -90,12 +84,6 @@ final class Router {
         }
         shardMap = newMap;
         routesByShard = routes;
-        siteNodeCount = (int) Math.max(
-                1,
-                routes.stream()
-                        .flatMap(route -> route.localEndpoints.stream())
-                        .distinct()
-                        .count());
     }
 
     private void addEndpoint(Route route, String nodeSite, String address) {

@@ -1,27 +1,33 @@
 package io.kopra.client;
 
-import io.grpc.Server;
-import io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import io.kopra.api.Limits;
-import io.kopra.api.proto.GetShardMapRequest;
-import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.StreamHello;
+import io.kopra.client.transport.FrameType;
+import io.kopra.client.transport.FramedStream;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
-/** A scripted gRPC node on loopback. */
-final class FakeNode extends KopraGrpc.KopraImplBase implements AutoCloseable {
+/** A scripted node on loopback. */
+final class FakeNode implements AutoCloseable {
     /** A handler returns this to end the stream instead of responding. */
     static final Response BREAK_STREAM = Response.newBuilder().setPosition(-1).build();
 
@@ -37,16 +43,23 @@ final class FakeNode extends KopraGrpc.KopraImplBase implements AutoCloseable {
     /** Receives requests, and sends nothing. */
     volatile boolean isSilent;
 
-    private final Server server;
+    private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final String address;
 
-    FakeNode() throws IOException {
-        server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-                .addService(this)
-                .maxInboundMessageSize(Limits.MAX_WIRE_MESSAGE_BYTES)
-                .build()
-                .start();
-        address = "127.0.0.1:" + server.getPort();
+    FakeNode() {
+        Channel serverSocket = new ServerBootstrap()
+                .group(eventLoop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new NodeStream());
+                    }
+                })
+                .bind(InetAddress.getLoopbackAddress(), 0)
+                .syncUninterruptibly()
+                .channel();
+        address = "127.0.0.1:" + ((InetSocketAddress) serverSocket.localAddress()).getPort();
     }
 
     String getAddress() {
@@ -54,54 +67,45 @@ final class FakeNode extends KopraGrpc.KopraImplBase implements AutoCloseable {
     }
 
     @Override
-    public void getShardMap(GetShardMapRequest request, StreamObserver<ShardMap> responses) {
-        responses.onNext(shardMap);
-        responses.onCompleted();
+    public void close() {
+        eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    @Override
-    public StreamObserver<RequestBatch> executeBatches(StreamObserver<ResponseBatch> responses) {
-        ((ServerCallStreamObserver<ResponseBatch>) responses).setOnCancelHandler(() -> {});
-        return new StreamObserver<>() {
-            private boolean isBroken;
+    private final class NodeStream extends FramedStream {
+        NodeStream() {
+            super(Limits.MAX_WIRE_MESSAGE_BYTES);
+        }
 
-            @Override
-            public void onNext(RequestBatch batch) {
-                if (isBroken) {
-                    return;
-                }
-                batchCount.incrementAndGet();
-                clusterIds.add(batch.getClusterId());
-                requests.addAll(batch.getRequestsList());
-                ResponseBatch.Builder answer = ResponseBatch.newBuilder().setShardMapVersion(shardMap.getVersion());
-                for (Request request : batch.getRequestsList()) {
-                    Response response = handler.apply(request);
-                    isBroken |= BREAK_STREAM.equals(response);
-                    if (response != null) {
-                        answer.addResponses(response.toBuilder().setRequestId(request.getRequestId()));
-                    }
-                }
-                if (isBroken) {
-                    responses.onCompleted();
-                } else if (!isSilent) {
-                    responses.onNext(answer.build());
+        @Override
+        protected void handleFrame(FrameType type, ByteBuffer payload) throws IOException {
+            if (type == FrameType.DATA) {
+                executeBatch(RequestBatch.parseFrom(payload));
+            } else {
+                sendFrame(type, type == FrameType.HELLO ? StreamHello.parseFrom(payload) : shardMap);
+            }
+        }
+
+        @Override
+        protected void handleClose(String cause) {}
+
+        private void executeBatch(RequestBatch batch) {
+            batchCount.incrementAndGet();
+            clusterIds.add(batch.getClusterId());
+            requests.addAll(batch.getRequestsList());
+            ResponseBatch.Builder answer = ResponseBatch.newBuilder().setShardMapVersion(shardMap.getVersion());
+            boolean isBroken = false;
+            for (Request request : batch.getRequestsList()) {
+                Response response = handler.apply(request);
+                isBroken |= BREAK_STREAM.equals(response);
+                if (response != null) {
+                    answer.addResponses(response.toBuilder().setRequestId(request.getRequestId()));
                 }
             }
-
-            @Override
-            public void onError(Throwable failure) {}
-
-            @Override
-            public void onCompleted() {}
-        };
-    }
-
-    @Override
-    public void close() {
-        try {
-            server.shutdownNow().awaitTermination();
-        } catch (InterruptedException exception) {
-            throw new AssertionError(exception);
+            if (isBroken) {
+                closeStream("scripted");
+            } else if (!isSilent) {
+                sendFrame(FrameType.DATA, answer.build());
+            }
         }
     }
 }

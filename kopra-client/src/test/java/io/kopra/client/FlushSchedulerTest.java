@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.client.config.Channels;
 import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -13,13 +14,12 @@ class FlushSchedulerTest {
     @Test
     void runsEveryTaskWhileDelayedFlushesEnd() throws InterruptedException {
         EventLoopGroup eventLoops = Channels.createEventLoops("test", 1);
-        FlushScheduler scheduler = new FlushScheduler(eventLoops.next());
+        FlushScheduler scheduler = new FlushScheduler(eventLoops.next(), Duration.ofNanos(100_000));
         Semaphore finishedTasks = new Semaphore(0);
         try {
             for (int index = 0; index < 5_000; index++) {
-                long delayNanos = index % 100 * 1_000L;
                 scheduler.submitTask(() -> {
-                    scheduler.scheduleFlush(() -> {}, delayNanos);
+                    scheduler.scheduleFlush(() -> {});
                     finishedTasks.release();
                 });
                 assertThat(finishedTasks.tryAcquire(30, TimeUnit.SECONDS)).isTrue();

@@ -4,20 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GetShardMapRequest;
+import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.CommitOutcome.Refused;
 import io.kopra.client.CommitOutcome.Unknown;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Collections;
@@ -197,15 +204,49 @@ class RoutingTest extends FakeClusterFixture {
     }
 
     @Test
-    void adminClientReportsEachMember() {
+    void adminClientReportsEachMember() throws IOException {
+        Server server = startGrpcServer();
+        String grpcAddress = "127.0.0.1:" + server.getPort();
         publishShardMap(3, nodes, 0);
+        ShardMap.Builder shardMap = home.shardMap.toBuilder();
+        shardMap.getMembersBuilderList().subList(1, 3).forEach(member -> member.setAddress(grpcAddress));
+        home.shardMap = shardMap.build();
         home.close();
-        try (AdminClient admin = new AdminClient(config)) {
+
+        try (AdminClient admin = new AdminClient(new ClientConfig(
+                "a", Map.of("a", List.of(home.getAddress()), "b", List.of(grpcAddress)), null, Map.of()))) {
             assertThat(admin.callMembers(
                             admin.fetchShardMap(TIMEOUT).join().getMembersList(),
                             address -> admin.fetchShardMap(address, TIMEOUT)))
                     .extracting(result -> result.failure() == null)
                     .containsExactly(false, true, true);
+        } finally {
+            server.shutdownNow();
         }
+    }
+
+    @Test
+    void namesANodeThatServesOnlyGrpc() throws IOException {
+        Server server = startGrpcServer();
+        try (KopraClient newClient = new KopraClient(
+                new ClientConfig("a", Map.of("a", List.of("127.0.0.1:" + server.getPort())), null, Map.of()))) {
+            waitUntil(() -> newClient.deleteGroup(GROUP, SHORT_TIMEOUT) instanceof Refused refused
+                    && refused.error().getMessage().contains("an older release of Kopra"));
+        } finally {
+            server.shutdownNow();
+        }
+    }
+
+    private Server startGrpcServer() throws IOException {
+        return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .addService(new KopraGrpc.KopraImplBase() {
+                    @Override
+                    public void getShardMap(GetShardMapRequest request, StreamObserver<ShardMap> responses) {
+                        responses.onNext(home.shardMap);
+                        responses.onCompleted();
+                    }
+                })
+                .build()
+                .start();
     }
 }

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node {
     /** The version of the peer protocol. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     private final NodeRuntime runtime;
     private final Evaluator evaluator;

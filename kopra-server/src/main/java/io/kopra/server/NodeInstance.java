@@ -14,10 +14,9 @@ import io.kopra.server.metrics.NodeMonitor;
 import io.kopra.server.peer.FrameReceiver;
 import io.kopra.server.peer.PeerDialer;
 import io.kopra.server.peer.PeerNetwork;
-import io.kopra.server.peer.PeerService;
 import io.kopra.server.peer.TrafficCounters;
-import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.Reactor;
 import io.kopra.server.loop.SystemClock;
 import io.kopra.server.rpc.AdminService;
 import io.kopra.server.rpc.BackupTasks;
@@ -59,7 +58,7 @@ final class NodeInstance {
     private final Consumer<Throwable> failureHandler;
     private final NodeMonitor monitor;
     private final TrafficCounters traffic = new TrafficCounters();
-    private final EventLoop loop;
+    private final Reactor reactor;
     private final PeerNetwork network;
     private final DiskStorage storage;
     private final Node node;
@@ -74,40 +73,51 @@ final class NodeInstance {
      * @param failureHandler called on any thread, maybe more than once, when the node can no longer run
      * @throws DataDamageException if the data must be set aside
      */
-    NodeInstance(NodeConfig config, NodeResources resources, Consumer<Throwable> failureHandler) throws IOException {
+    static NodeInstance startInstance(NodeConfig config, NodeResources resources, Consumer<Throwable> failureHandler)
+            throws IOException {
+        Reactor reactor = new Reactor(config.protocol().iterationInterval(), failureHandler);
+        try {
+            return new NodeInstance(config, resources, failureHandler, reactor);
+        } catch (IOException | RuntimeException e) {
+            reactor.cancelStart();
+            throw e;
+        }
+    }
+
+    private NodeInstance(
+            NodeConfig config, NodeResources resources, Consumer<Throwable> failureHandler, Reactor reactor)
+            throws IOException {
         this.resources = resources;
         this.failureHandler = failureHandler;
         monitor = resources.getMonitor();
-        loop = new EventLoop(config.protocol().iterationInterval(), failureHandler);
+        this.reactor = reactor;
         NodeTls tls = resources.getTls();
-        PeerDialer dialer = new PeerDialer(
-                config.network().address(),
-                tls == null ? null : tls.getClientContext(),
-                config.network().dialAddresses());
+        PeerDialer dialer =
+                new PeerDialer(config.network().address(), tls, config.network().dialAddresses());
         FrameReceiver receiver = new FrameReceiver(
-                loop, this::receiveFrame, () -> monitor.getShardMap().getClusterId(), traffic);
-        network = new PeerNetwork(loop, resources.getIoThreads(), dialer, receiver, traffic);
+                this::receiveFrame, () -> monitor.getShardMap().getClusterId());
+        network = new PeerNetwork(reactor, resources.getIoThreads(), dialer, receiver, traffic);
         storage = DiskStorage.open(
                 resources.getDataDirectory(),
                 config.storage().createSettings(Runtime.getRuntime().maxMemory()),
-                callback -> loop.submitEvent(Priority.STORAGE, callback),
+                callback -> reactor.submitEvent(Priority.STORAGE, callback),
                 this::reportFailure);
         try {
             node = recoverNode(config);
             publishShardMap();
             checkAddress(config);
-            requests = new RequestQueue(loop, node::submitCall, resources.getRequestMetrics());
+            requests = new RequestQueue(reactor, node::submitCall, resources.getRequestMetrics());
             rpcServer = new RpcServer(
                     config.network().listenAddress(),
-                    tls == null ? null : tls.getServerContext(),
+                    tls == null ? null : tls::getServerContext,
                     resources.getIoThreads(),
-                    createServices(config, receiver),
-                    ConnectionLimits.computeForHeap(Runtime.getRuntime().maxMemory()));
+                    createServices(config),
+                    ConnectionLimits.computeForProcess());
         } catch (IOException | RuntimeException e) {
             storage.close();
             throw e;
         }
-        loop.start(this::finishIteration);
+        reactor.start(this::finishIteration);
     }
 
     StorageStatistics getStorageStatistics() {
@@ -117,7 +127,7 @@ final class NodeInstance {
     /** Refuses new client requests and waits briefly for the running ones. */
     void drainRequests() throws InterruptedException {
         monitor.recordDraining();
-        loop.submitEvent(Priority.CONTROL, () -> rpcServer.setServing(false));
+        reactor.submitEvent(Priority.CONTROL, () -> rpcServer.setServing(false));
         if (!requests.drainRequests(DRAIN_TIMEOUT)) {
             LOGGER.warning("Stopping with requests that did not end within " + DRAIN_TIMEOUT);
         }
@@ -126,7 +136,7 @@ final class NodeInstance {
     /** Lets other sites take over this node's groups. That takes one lease duration if they have a majority. */
     void resignLeadership(Duration leaseDuration) throws InterruptedException {
         CountDownLatch resigned = new CountDownLatch(1);
-        loop.submitEvent(Priority.CONTROL, () -> node.resignLeadership(resigned::countDown));
+        reactor.submitEvent(Priority.CONTROL, () -> node.resignLeadership(resigned::countDown));
         Duration timeout = leaseDuration.plus(DRAIN_TIMEOUT);
         if (!resigned.await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
             LOGGER.warning("Stopping although the leadership was not resigned within " + timeout);
@@ -134,7 +144,7 @@ final class NodeInstance {
     }
 
     void stop() throws IOException, InterruptedException {
-        if (!loop.stop()) {
+        if (!reactor.stop()) {
             LOGGER.warning("A job or procedure is still running while the node stops");
         }
         network.closeLinks();
@@ -148,7 +158,7 @@ final class NodeInstance {
     }
 
     private void reportFailure(Throwable failure) {
-        loop.requestStop();
+        reactor.requestStop();
         failureHandler.accept(failure);
     }
 
@@ -159,7 +169,7 @@ final class NodeInstance {
                 storage,
                 MappedDiskProof.openProof(resources.getDataDirectory().getPath()),
                 network,
-                loop.getWorkers(),
+                reactor.getWorkers(),
                 this::reportDataLoss);
     }
 
@@ -167,21 +177,21 @@ final class NodeInstance {
         node.receiveFrame(frame);
     }
 
-    private RpcServer.Services createServices(NodeConfig config, FrameReceiver receiver) {
+    private RpcServer.Services createServices(NodeConfig config) {
         return new RpcServer.Services(
                 new KopraService(
-                        loop,
+                        reactor,
                         requests,
                         monitor::getShardMap,
                         Intervals.fromTiming(config.protocol().timing()),
                         node::closeConnection),
                 new AdminService(
-                        loop,
+                        reactor,
                         node,
                         this::readStatusWithUsage,
                         new StatusCollector(config.network(), monitor::getShardMap),
                         new BackupTasks(config.network(), monitor::getShardMap)),
-                new PeerService(receiver, network));
+                network);
     }
 
     private Node recoverNode(NodeConfig config) throws IOException {
@@ -240,8 +250,8 @@ final class NodeInstance {
     private NodeStatus.Builder readStatus() {
         return node.getStatus().toBuilder()
                 .putAllCounters(traffic.getTotals())
-                .putCounters("loop_iterations", loop.getIterationCount())
-                .putCounters("loop_delays", loop.getDelayCount());
+                .putCounters("loop_iterations", reactor.getIterationCount())
+                .putCounters("loop_delays", reactor.getDelayCount());
     }
 
     /** Metrics leave these out: the JVM's own meters have them, and the heap sizes are not totals. */

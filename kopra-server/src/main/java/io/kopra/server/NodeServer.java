@@ -110,7 +110,7 @@ public final class NodeServer implements AutoCloseable {
     private void createInstance() throws IOException {
         AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
         instanceFailure = firstFailure;
-        instance = new NodeInstance(config, resources, failure -> {
+        instance = NodeInstance.startInstance(config, resources, failure -> {
             if (!firstFailure.compareAndSet(null, failure)) {
                 return;
             }

@@ -15,18 +15,18 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.server.metrics.RequestMetrics;
 import io.kopra.server.peer.FrameReceiver;
-import io.kopra.server.peer.IoThreads;
 import io.kopra.server.peer.PeerDialer;
 import io.kopra.server.peer.PeerNetwork;
-import io.kopra.server.peer.PeerService;
 import io.kopra.server.peer.TrafficCounters;
-import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.IoThreads;
 import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.Reactor;
 import io.kopra.server.rpc.ConnectionLimits;
 import io.kopra.server.rpc.KopraService;
 import io.kopra.server.rpc.RequestQueue;
 import io.kopra.server.rpc.RpcServer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,8 +37,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.assertj.core.api.Assertions;
 
 /** The real event loop, port and services, in front of a protocol that the test scripts. */
@@ -51,7 +53,7 @@ public final class StubServer implements AutoCloseable {
     public final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
     public final TrafficCounters traffic = new TrafficCounters();
     public final IoThreads ioThreads = new IoThreads(1);
-    public final EventLoop loop;
+    public final Reactor reactor;
     public final RequestQueue requests;
     public final KopraService kopraService;
     public final PeerNetwork network;
@@ -61,32 +63,34 @@ public final class StubServer implements AutoCloseable {
     public volatile BiConsumer<Call, Consumer<Response>> callHandler =
             (call, onResponse) -> onResponse.accept(createResponse(call).build());
 
-    private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    private final IoThreads clientThreads = new IoThreads(1);
+    public final BlockingQueue<Long> closedConnectionIds = new LinkedBlockingQueue<>();
+    public final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    public final EventLoopGroup clientThreads = Channels.createEventLoops("test-client", 1);
     private final List<ManagedChannel> channels = new ArrayList<>();
 
-    public StubServer(String address, SslContext sslContext) throws IOException {
+    public StubServer(String address, Supplier<SslContext> sslContext) throws IOException {
         this(address, sslContext, new PeerDialer(address, null, Map.of()));
     }
 
-    public StubServer(String address, SslContext sslContext, ConnectionLimits limits) throws IOException {
+    public StubServer(String address, Supplier<SslContext> sslContext, ConnectionLimits limits) throws IOException {
         this(address, sslContext, new PeerDialer(address, null, Map.of()), limits);
     }
 
-    public StubServer(String address, SslContext sslContext, PeerDialer dialer) throws IOException {
-        this(address, sslContext, dialer, ConnectionLimits.computeForHeap(1 << 30));
+    public StubServer(String address, Supplier<SslContext> sslContext, PeerDialer dialer) throws IOException {
+        this(address, sslContext, dialer, ConnectionLimits.computeLimits(1 << 30, 1 << 20));
     }
 
-    private StubServer(String address, SslContext sslContext, PeerDialer dialer, ConnectionLimits limits)
+    private StubServer(String address, Supplier<SslContext> sslContext, PeerDialer dialer, ConnectionLimits limits)
             throws IOException {
         this.address = address;
-        loop = new EventLoop(Duration.ofMillis(1), failures::add);
-        requests = new RequestQueue(loop, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
+        reactor = new Reactor(Duration.ofMillis(1), failures::add);
+        requests = new RequestQueue(reactor, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
         ShardMap shardMap = ShardMap.newBuilder()
                 .setClusterId(CLUSTER_ID)
                 .setVersion(SHARD_MAP_VERSION)
                 .build();
-        kopraService = new KopraService(loop, requests, () -> shardMap, Intervals.fromTiming(Timing.DEFAULT), _ -> {});
+        kopraService = new KopraService(
+                reactor, requests, () -> shardMap, Intervals.fromTiming(Timing.DEFAULT), closedConnectionIds::add);
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
             @Override
             public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {
@@ -95,12 +99,11 @@ public final class StubServer implements AutoCloseable {
                 responses.onCompleted();
             }
         };
-        FrameReceiver receiver = new FrameReceiver(loop, frames::add, () -> CLUSTER_ID, traffic);
-        network = new PeerNetwork(loop, ioThreads, dialer, receiver, traffic);
-        PeerService peer = new PeerService(receiver, network);
+        FrameReceiver receiver = new FrameReceiver(frames::add, () -> CLUSTER_ID);
+        network = new PeerNetwork(reactor, ioThreads, dialer, receiver, traffic);
         rpcServer = new RpcServer(
-                address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, peer), limits);
-        loop.start(() -> Long.MAX_VALUE);
+                address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, network), limits);
+        reactor.start(() -> Long.MAX_VALUE);
     }
 
     public static Response.Builder createResponse(Call call) {
@@ -112,7 +115,7 @@ public final class StubServer implements AutoCloseable {
     }
 
     public ManagedChannel openChannel(SslContext sslContext, int windowBytes) {
-        ManagedChannel channel = Channels.createChannelBuilder(address, address, sslContext, clientThreads.getGroup())
+        ManagedChannel channel = Channels.createChannelBuilder(address, address, sslContext, clientThreads)
                 .flowControlWindow(windowBytes)
                 .build();
         channels.add(channel);
@@ -123,7 +126,7 @@ public final class StubServer implements AutoCloseable {
     public CountDownLatch blockLoop() throws InterruptedException {
         CountDownLatch blocked = new CountDownLatch(1);
         CountDownLatch released = new CountDownLatch(1);
-        loop.submitEvent(Priority.CONTROL, () -> {
+        reactor.submitEvent(Priority.CONTROL, () -> {
             blocked.countDown();
             var _ = Uninterruptibles.awaitUninterruptibly(released, Fixtures.TIMEOUT);
         });
@@ -134,11 +137,11 @@ public final class StubServer implements AutoCloseable {
     @Override
     public void close() throws InterruptedException {
         channels.forEach(ManagedChannel::shutdownNow);
-        loop.stop();
+        reactor.stop();
         network.closeLinks();
         rpcServer.stop();
         ioThreads.close();
-        clientThreads.close();
+        clientThreads.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
         Assertions.assertThat(failures).isEmpty();
     }
 

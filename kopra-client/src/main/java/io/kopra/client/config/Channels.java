@@ -8,6 +8,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -42,7 +43,7 @@ public final class Channels {
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(target.getHostString(), target.getPort())
                 .overrideAuthority(nodeAddress)
                 .eventLoopGroup(eventLoops)
-                .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channelType(getSocketType())
                 .directExecutor()
                 .disableRetry()
                 .disableServiceConfigLookUp()
@@ -50,5 +51,10 @@ public final class Channels {
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(Limits.MAX_WIRE_MESSAGE_BYTES);
         return sslContext == null ? builder.usePlaintext() : builder.sslContext(sslContext);
+    }
+
+    /** Returns the type of socket that {@link #createEventLoops} can run. */
+    public static Class<? extends SocketChannel> getSocketType() {
+        return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 }

@@ -1,197 +1,191 @@
 package io.kopra.server.peer;
 
-import com.google.common.base.Throwables;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.Status;
+import io.kopra.client.transport.FrameType;
+import io.kopra.client.transport.StreamDialer;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.PeerTransportGrpc;
+import io.kopra.server.loop.IoThreads;
+import io.kopra.server.security.Credential;
 import io.netty.channel.EventLoop;
-import java.io.InputStream;
-import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One lane to one peer. The event loop queues frames, and the link's I/O thread does everything else. Each connection
- * attempt uses a new channel, because gRPC's own reconnection backs off for up to two minutes. While a stream of the
- * peer takes frames in return, the link sends on that, and its own connection stays idle.
+ * One lane to one peer: a bounded queue of frames, and the connection that carries them. While the peer's own connection
+ * takes frames in return, the link sends on that. Confined to the lane's thread, except where a method says otherwise.
  */
 final class PeerLink {
     private static final Logger LOGGER = Logger.getLogger(PeerLink.class.getName());
+    private static final long RECONNECT_INTERVAL_MILLIS = 250;
 
-    private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(250);
+    /** A connection is replaced this long before one of its certificates expires, in case that was renewed. */
+    private static final long RENEWAL_MARGIN_MILLIS = 10_000;
 
-    /** Covers the handshake with a peer that has just started on a busy machine. */
-    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
-
-    /** Frames are passed on while gRPC holds less than this. */
-    static final int MAX_UNSENT_BYTES = 1 << 20;
-
-    private record QueuedFrame(InputStream bytes, int byteCount) {}
+    /** A new connection has proved itself after this time, and a replaced one has delivered its last frames. */
+    private static final long OVERLAP_MILLIS = 1_000;
 
     private final String address;
     private final Lane lane;
-    private final EventLoop ioThread;
-    private final PeerDialer dialer;
-    private final FrameReceiver receiver;
+    private final PeerNetwork network;
+    private final EventLoop thread;
     private final TrafficCounters counters;
-    private final long maxQueuedBytes;
-    private final Queue<QueuedFrame> queuedFrames = new ConcurrentLinkedQueue<>();
+    private final Queue<Frame> queuedFrames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    private @Nullable Connection connection;
-    private @Nullable AcceptedStream returnStream;
-    private boolean isRetryPending;
-    private boolean isClosed;
-    private Status.Code lastLoggedCode = Status.Code.OK;
+    private @Nullable PeerConnection dialedConnection;
+    private @Nullable PeerConnection acceptedConnection;
 
-    PeerLink(
-            String address,
-            Lane lane,
-            EventLoop ioThread,
-            PeerDialer dialer,
-            FrameReceiver receiver,
-            TrafficCounters counters) {
+    /** An attempt is running, or the interval after a failed one. */
+    private boolean isDialing;
+
+    private boolean isClosed;
+    private @Nullable String loggedFailure;
+
+    PeerLink(String address, Lane lane, PeerNetwork network, EventLoop thread, TrafficCounters counters) {
         this.address = address;
         this.lane = lane;
-        this.ioThread = ioThread;
-        this.dialer = dialer;
-        this.receiver = receiver;
+        this.network = network;
+        this.thread = thread;
         this.counters = counters;
-        this.maxQueuedBytes = getMaxQueuedBytes(lane);
     }
 
     /** A frame is dropped if this many bytes are queued before it, so a frame of any size passes a short queue. */
-    static long getMaxQueuedBytes(Lane lane) {
-        return switch (lane) {
-            case CONTROL -> 4 << 20;
-            case LIVE, BULK -> 16 << 20;
-        };
+    private long getMaxQueuedBytes() {
+        return lane == Lane.CONTROL ? 4 << 20 : 16 << 20;
     }
 
     /** Queues or drops {@code frame}. Called on the event loop. */
     void queueFrame(Frame frame) {
-        if (queuedBytes.get() >= maxQueuedBytes) {
+        if (queuedBytes.get() >= getMaxQueuedBytes()) {
             counters.droppedFrames.increment();
-            return;
+        } else {
+            queuedBytes.addAndGet(frame.getSerializedSize());
+            queuedFrames.add(frame);
         }
-        queuedBytes.addAndGet(frame.getSerializedSize());
-        // A live frame is small, and its objects are still in this processor's cache. Others are encoded when sent.
-        InputStream bytes = lane == Lane.LIVE
-                ? new EncodedFrame(frame)
-                : PeerTransportGrpc.getStreamFramesMethod().streamRequest(frame);
-        queuedFrames.add(new QueuedFrame(bytes, frame.getSerializedSize()));
     }
 
-    /** Starts to send the queued frames. Any thread may call this. */
-    void requestFlush() {
-        ioThread.execute(this::sendQueuedFrames);
-    }
-
-    /** Sends on {@code stream} until it ends or a newer one replaces it. Any thread may call this. */
-    void adoptStream(AcceptedStream stream) {
-        stream.attachLink(this);
-        ioThread.execute(() -> {
-            returnStream = stream;
+    /** Sends the queued frames, or starts to. Any thread may call this. */
+    void flushFrames() {
+        if (thread.inEventLoop()) {
             sendQueuedFrames();
+        } else {
+            submitTask(this::sendQueuedFrames);
+        }
+    }
+
+    /** Sends on {@code connection}, which the peer has opened, until it ends or a newer one replaces it. */
+    void adoptConnection(PeerConnection connection) {
+        acceptedConnection = connection;
+        connection.setListener(new PeerConnection.Listener() {
+            @Override
+            public void handleWritable() {
+                submitTask(PeerLink.this::sendQueuedFrames);
+            }
+
+            @Override
+            public void handleClose(PeerConnection closedConnection, String cause) {
+                if (closedConnection.equals(acceptedConnection)) {
+                    acceptedConnection = null;
+                    submitTask(PeerLink.this::sendQueuedFrames);
+                }
+            }
         });
+        sendQueuedFrames();
     }
 
     /** Any thread may call this. */
     void requestClose() {
-        ioThread.execute(() -> {
+        submitTask(() -> {
             isClosed = true;
-            closeConnection();
-            if (returnStream != null) {
-                returnStream.closeStream(Status.OK);
-            }
+            closeConnection(dialedConnection);
+            closeConnection(acceptedConnection);
         });
     }
 
     private void sendQueuedFrames() {
-        if (returnStream != null && returnStream.isOpen()) {
-            sendWhileReady(returnStream::isReady, returnStream::sendFrame);
+        if (isClosed || network.isStopped() || queuedFrames.isEmpty()) {
             return;
         }
-        if (connection == null && !isRetryPending && !isClosed && !queuedFrames.isEmpty()) {
-            openConnection();
+        PeerConnection connection = acceptedConnection == null ? dialedConnection : acceptedConnection;
+        if (connection == null) {
+            dialPeer();
+            return;
         }
-        if (connection != null) {
-            sendWhileReady(connection.call::isReady, connection.call::sendMessage);
-        }
-    }
-
-    private void sendWhileReady(BooleanSupplier isReady, Consumer<InputStream> sendMessage) {
-        for (QueuedFrame frame; isReady.getAsBoolean() && (frame = pollFrame()) != null; ) {
-            sendMessage.accept(frame.bytes());
+        for (Frame frame; connection.getChannel().isWritable() && (frame = pollFrame()) != null; ) {
+            var _ = connection.writeFrame(FrameType.DATA, frame);
             counters.sentFrames.increment();
-            counters.sentBytes.add(frame.byteCount());
+            counters.sentBytes.add(frame.getSerializedSize());
         }
+        connection.getChannel().flush();
     }
 
-    private @Nullable QueuedFrame pollFrame() {
-        QueuedFrame frame = queuedFrames.poll();
+    private @Nullable Frame pollFrame() {
+        Frame frame = queuedFrames.poll();
         if (frame != null) {
-            queuedBytes.addAndGet(-frame.byteCount());
+            queuedBytes.addAndGet(-frame.getSerializedSize());
         }
         return frame;
     }
 
-    private void openConnection() {
-        ManagedChannel channel;
-        try {
-            channel = dialer.createChannel(address, ioThread);
-        } catch (IllegalArgumentException | IllegalStateException e) {
-            recordFailure(
-                    Status.INVALID_ARGUMENT.withDescription("Invalid address").withCause(e));
+    private void dialPeer() {
+        if (isDialing || isClosed) {
             return;
         }
-        Connection attempt = new Connection(channel);
-        connection = attempt;
-        attempt.call.start(attempt, dialer.createHeaders(address, lane));
-        attempt.call.request(1);
-        runAfterDelay(OPEN_TIMEOUT, () -> {
-            if (connection == attempt && attempt.reader == null) {
-                recordFailure(Status.DEADLINE_EXCEEDED.withDescription("No handshake within " + OPEN_TIMEOUT));
-            }
-        });
+        isDialing = true;
+        Attempt attempt = new Attempt(network.createConnection(lane));
+        attempt.connection.setListener(attempt);
+        try {
+            network.connectPeer(attempt.connection, address, attempt);
+        } catch (IllegalArgumentException e) {
+            attempt.connection.closeStream("invalid address: " + e.getMessage());
+        }
     }
 
-    /** Drops the frames that waited for this attempt. Those that arrive from now on wait for the next. */
-    private void recordFailure(Status status) {
-        closeConnection();
+    /** Drops the frames that waited for the connection. Those that arrive from now on wait for the next. */
+    private void recordFailure(String cause) {
         counters.failedConnections.increment();
-        while (pollFrame() != null) {
+        while (acceptedConnection == null && dialedConnection == null && pollFrame() != null) {
             counters.droppedFrames.increment();
         }
-        if (status.getCode() != lastLoggedCode) {
-            lastLoggedCode = status.getCode();
-            String cause = status.getCause() == null ? "" : ": " + Throwables.getRootCause(status.getCause());
-            logEvent(Level.WARNING, "failed: " + status.getCode() + ": " + status.getDescription() + cause);
+        if (!cause.equals(loggedFailure)) {
+            loggedFailure = cause;
+            logEvent(Level.WARNING, "failed: " + cause);
         }
-        isRetryPending = true;
-        runAfterDelay(RECONNECT_INTERVAL, () -> {
-            isRetryPending = false;
-            sendQueuedFrames();
-        });
     }
 
-    private void closeConnection() {
-        Connection closedConnection = connection;
-        connection = null;
-        if (closedConnection != null) {
-            closedConnection.channel.shutdownNow();
+    private void delayNextAttempt() {
+        isDialing = true;
+        var _ = thread.schedule(
+                () -> {
+                    isDialing = false;
+                    if (dialedConnection == null) {
+                        sendQueuedFrames();
+                    } else {
+                        dialPeer();
+                    }
+                },
+                RECONNECT_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private static void closeConnection(@Nullable PeerConnection connection) {
+        if (connection != null) {
+            connection.closeStream("the link no longer uses the connection");
+        }
+    }
+
+    private void submitTask(Runnable task) {
+        try {
+            thread.execute(task);
+        } catch (RejectedExecutionException _) {
+            // The thread has stopped, and closed its connections.
         }
     }
 
@@ -199,66 +193,80 @@ final class PeerLink {
         LOGGER.log(level, "The " + lane + " connection to " + address + " " + event);
     }
 
-    private void runAfterDelay(Duration delay, Runnable task) {
-        var _ = ioThread.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
-    }
+    /** A connection that this node opens, from its start on the handshake thread to its end. */
+    private final class Attempt implements PeerDialer.ConnectListener, PeerConnection.Listener {
+        private final PeerConnection connection;
+        private long expiryMillis;
+        private boolean hasOpened;
 
-    /** One attempt. A failed name lookup calls the listener on another thread, so each callback moves to the link's. */
-    private final class Connection extends ClientCall.Listener<InputStream> implements FrameReceiver.Source {
-        private final ManagedChannel channel;
-        private final ClientCall<InputStream, InputStream> call;
-
-        /** Null until the peer has confirmed the stream. */
-        private FrameReceiver.@Nullable Reader reader;
-
-        Connection(ManagedChannel channel) {
-            this.channel = channel;
-            this.call = channel.newCall(PeerService.METHOD, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
+        Attempt(PeerConnection connection) {
+            this.connection = connection;
         }
 
         @Override
-        public void requestFrame() {
-            call.request(1);
+        public void handleConnected(Credential peerCredential, long certificateExpiryMillis) {
+            IoThreads.moveChannel(connection.getChannel(), thread, () -> {
+                expiryMillis = certificateExpiryMillis;
+                connection.startReading(peerCredential);
+                connection.sendFrame(FrameType.HELLO, network.createHello(address, lane));
+                scheduleWhileOpen(StreamDialer.HANDSHAKE_TIMEOUT_MILLIS, () -> {
+                    if (!hasOpened) {
+                        connection.closeStream("no answer within " + StreamDialer.HANDSHAKE_TIMEOUT_MILLIS + " ms");
+                    }
+                });
+            });
         }
 
         @Override
-        public void closeStream(Status status) {
-            runIfCurrent(() -> recordFailure(status));
-        }
-
-        /** Unlike the other callbacks, this one always runs on the link's I/O thread. */
-        @Override
-        public void onMessage(InputStream message) {
-            if (reader != null) {
-                reader.readFrame(message);
+        public void handleOpen(PeerConnection openedConnection) {
+            PeerConnection replacedConnection = dialedConnection;
+            hasOpened = true;
+            isDialing = false;
+            dialedConnection = connection;
+            if (isClosed) {
+                closeConnection(connection);
                 return;
             }
-            reader = receiver.startReading(this, lane, dialer.authenticateCallee(call.getAttributes()));
-            runIfCurrent(() -> {
-                // After a refusal, the stream opens and is refused again at each attempt.
-                if (lastLoggedCode != Status.Code.OK && lastLoggedCode != Status.Code.FAILED_PRECONDITION) {
-                    lastLoggedCode = Status.Code.OK;
-                    logEvent(Level.INFO, "is open again");
+            var _ = thread.schedule(() -> closeConnection(replacedConnection), OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
+            scheduleWhileOpen(OVERLAP_MILLIS, this::logRecovery);
+            scheduleWhileOpen(
+                    Math.max(expiryMillis - RENEWAL_MARGIN_MILLIS - System.currentTimeMillis(), OVERLAP_MILLIS),
+                    PeerLink.this::dialPeer);
+            sendQueuedFrames();
+        }
+
+        @Override
+        public void handleWritable() {
+            submitTask(PeerLink.this::sendQueuedFrames);
+        }
+
+        @Override
+        public void handleClose(PeerConnection closedConnection, String cause) {
+            submitTask(() -> {
+                boolean wasCurrent = connection.equals(dialedConnection);
+                if (wasCurrent) {
+                    dialedConnection = null;
+                }
+                if (isClosed || network.isStopped() || (hasOpened && !wasCurrent)) {
+                    return;
+                }
+                recordFailure(cause);
+                if (!hasOpened || !isDialing) {
+                    delayNextAttempt();
                 }
             });
         }
 
-        @Override
-        public void onReady() {
-            runIfCurrent(PeerLink.this::sendQueuedFrames);
+        private void logRecovery() {
+            if (loggedFailure != null) {
+                loggedFailure = null;
+                logEvent(Level.INFO, "is open again");
+            }
         }
 
-        @Override
-        public void onClose(Status status, Metadata trailers) {
-            closeStream(status);
-        }
-
-        private void runIfCurrent(Runnable task) {
-            ioThread.execute(() -> {
-                if (connection == this) {
-                    task.run();
-                }
-            });
+        private void scheduleWhileOpen(long delayMillis, Runnable task) {
+            Future<?> timer = thread.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+            connection.getChannel().closeFuture().addListener(_ -> timer.cancel(false));
         }
     }
 }

@@ -1,10 +1,19 @@
 package io.kopra.server.peer;
 
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.StreamHello;
+import io.kopra.client.transport.FrameType;
+import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
-import io.kopra.server.loop.EventLoop;
-import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.IoThreads;
+import io.kopra.server.loop.Reactor;
+import io.kopra.server.security.Credential;
+import io.kopra.server.security.Identity.Role;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,14 +22,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Sends frames over one {@link PeerLink} for each address and lane in use. Confined to the event loop. */
+/**
+ * Sends frames over one {@link PeerLink} for each address and lane in use, and takes the connections that peers open.
+ * Confined to the event loop, except where a method says otherwise.
+ */
 public final class PeerNetwork implements Network {
     /** A link closes when it has carried no frame for between one and two of these. */
     private static final long IDLE_CHECK_NANOS = Duration.ofMinutes(30).toNanos();
 
     private record LinkId(String address, Lane lane) {}
 
-    private final EventLoop loop;
+    private final Reactor reactor;
     private final IoThreads ioThreads;
     private final PeerDialer dialer;
     private final FrameReceiver receiver;
@@ -31,8 +43,8 @@ public final class PeerNetwork implements Network {
     private long lastIdleCheckNanos = System.nanoTime();
 
     public PeerNetwork(
-            EventLoop loop, IoThreads ioThreads, PeerDialer dialer, FrameReceiver receiver, TrafficCounters counters) {
-        this.loop = loop;
+            Reactor reactor, IoThreads ioThreads, PeerDialer dialer, FrameReceiver receiver, TrafficCounters counters) {
+        this.reactor = reactor;
         this.ioThreads = ioThreads;
         this.dialer = dialer;
         this.receiver = receiver;
@@ -44,35 +56,37 @@ public final class PeerNetwork implements Network {
         PeerLink link = getLink(address, lane);
         link.queueFrame(frame);
         if (unflushedLinks.isEmpty()) {
-            loop.runAfterIteration(this::flushLinks);
+            reactor.runAfterIteration(this::flushLinks);
         }
         unflushedLinks.add(link);
     }
 
-    /** Sends the lane's frames for {@code address} on {@code stream}. Any thread may call this. */
-    void adoptStream(String address, Lane lane, AcceptedStream stream) {
-        loop.submitEvent(Priority.CONTROL, () -> getLink(address, lane).adoptStream(stream));
-    }
-
-    private PeerLink getLink(String address, Lane lane) {
-        return links.computeIfAbsent(
-                new LinkId(address, lane),
-                _ -> new PeerLink(address, lane, ioThreads.getGroup().next(), dialer, receiver, counters));
+    /**
+     * Takes over {@code channel}, whose caller has sent {@code hello}. Called on the channel's thread.
+     *
+     * @throws KopraException if the caller is not a node of this protocol version
+     */
+    public void acceptConnection(Channel channel, Credential credential, Lane lane, StreamHello hello) {
+        credential.requireRole(Role.NODE, "A peer connection");
+        if (hello.getVersion() != Node.FORMAT_VERSION) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST, PeerProtocol.describeVersionConflict(hello.getVersion()));
+        }
+        PeerConnection connection = createConnection(lane);
+        channel.pipeline().addLast(connection);
+        IoThreads.moveChannel(channel, chooseThread(lane), () -> {
+            connection.startReading(credential);
+            connection.sendFrame(FrameType.HELLO, PeerProtocol.createHello(lane).build());
+            if (lane == Lane.LIVE && !hello.getReturnAddress().isEmpty() && !isStopped()) {
+                getLink(hello.getReturnAddress(), lane).adoptConnection(connection);
+            }
+        });
     }
 
     /** Closes every link. Called after the event loop has ended. */
     public void closeLinks() {
         links.values().forEach(PeerLink::requestClose);
         links.clear();
-    }
-
-    private void flushLinks() {
-        unflushedLinks.forEach(PeerLink::requestFlush);
-        recentlyUsedLinks.addAll(unflushedLinks);
-        unflushedLinks.clear();
-        if (System.nanoTime() - lastIdleCheckNanos >= IDLE_CHECK_NANOS) {
-            closeIdleLinks();
-        }
     }
 
     /** Closes the links that have carried no frame since the previous call. */
@@ -83,5 +97,40 @@ public final class PeerNetwork implements Network {
                 .forEach(PeerLink::requestClose);
         links.values().retainAll(recentlyUsedLinks);
         recentlyUsedLinks.clear();
+    }
+
+    /** A link calls this and the next three methods on its own thread. */
+    PeerConnection createConnection(Lane lane) {
+        return new PeerConnection(lane, reactor, receiver, counters);
+    }
+
+    void connectPeer(PeerConnection connection, String address, PeerDialer.ConnectListener listener) {
+        dialer.connectPeer(connection, address, ioThreads.getHandshakeThread(), listener);
+    }
+
+    StreamHello createHello(String address, Lane lane) {
+        return dialer.createHello(address, lane);
+    }
+
+    boolean isStopped() {
+        return reactor.isStopped();
+    }
+
+    private PeerLink getLink(String address, Lane lane) {
+        return links.computeIfAbsent(
+                new LinkId(address, lane), _ -> new PeerLink(address, lane, this, chooseThread(lane), counters));
+    }
+
+    private EventLoop chooseThread(Lane lane) {
+        return lane == Lane.BULK ? ioThreads.getGroup().next() : reactor.getEventLoop();
+    }
+
+    private void flushLinks() {
+        unflushedLinks.forEach(PeerLink::flushFrames);
+        recentlyUsedLinks.addAll(unflushedLinks);
+        unflushedLinks.clear();
+        if (System.nanoTime() - lastIdleCheckNanos >= IDLE_CHECK_NANOS) {
+            closeIdleLinks();
+        }
     }
 }

@@ -21,8 +21,8 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.Node;
-import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.Reactor;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminService extends AdminGrpc.AdminImplBase {
     private static final int MAX_QUEUED_CALLS = 4096;
 
-    private final EventLoop loop;
+    private final Reactor reactor;
     private final Node node;
     private final Supplier<NodeStatus> statusReader;
     private final StatusCollector statusCollector;
@@ -42,12 +42,12 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
 
     /** {@code statusReader} is called on the event loop. */
     public AdminService(
-            EventLoop loop,
+            Reactor reactor,
             Node node,
             Supplier<NodeStatus> statusReader,
             StatusCollector statusCollector,
             BackupTasks backupTasks) {
-        this.loop = loop;
+        this.reactor = reactor;
         this.node = node;
         this.statusReader = statusReader;
         this.statusCollector = statusCollector;
@@ -122,7 +122,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
         }
         // With a handler, a response to a cancelled call is discarded. Without one, it throws on the event loop.
         ((ServerCallStreamObserver<T>) responses).setOnCancelHandler(() -> {});
-        loop.submitEvent(priority, () -> {
+        reactor.submitEvent(priority, () -> {
             queuePermits.release();
             try {
                 operation.accept(result -> {

@@ -5,51 +5,19 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.RequestError;
-import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
-import io.kopra.api.proto.ShardMap;
-import io.kopra.server.loop.EventLoop;
-import io.kopra.server.loop.Priority;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/**
- * {@code Kopra.ExecuteBatches}. Responses share a message as {@link ResponseCollector} decides, and no further batch is read
- * while the client is not reading. An empty batch is a liveness probe, which the event loop answers.
- */
+/** {@code Kopra.ExecuteBatches}. No further batch is read while the client is not reading. */
 final class BatchCall extends DataCall<ResponseBatch> {
-    /** A response batch ends with the response that reaches this size. */
-    private static final int MAX_BATCH_BYTES = 1 << 20;
-
-    private final Supplier<ShardMap> shardMap;
-    private final ResponseCollector collector;
-    private long unansweredCount;
+    private final BatchSession session;
     private boolean isBatchRequested;
     private boolean isHalfClosed;
-    private boolean isProbePending;
 
-    BatchCall(
-            ServerCall<InputStream, ResponseBatch> call,
-            EventLoop loop,
-            RequestQueue requests,
-            Supplier<ShardMap> shardMap) {
-        super(call, loop, requests);
-        this.shardMap = shardMap;
-        collector = new ResponseCollector(
-                loop,
-                requests::mayDelayResponses,
-                System::nanoTime,
-                responses -> connection.runOnIoThread(() -> sendResponses(responses)));
+    BatchCall(ServerCall<InputStream, ResponseBatch> call, KopraService service) {
+        super(call);
+        session = service.createSession(connection, this::sendBatch);
         call.sendHeaders(new Metadata());
-    }
-
-    @Override
-    void handleResponse(Response response, long arrivalNanos) {
-        collector.addResponse(response, arrivalNanos);
     }
 
     @Override
@@ -59,13 +27,7 @@ final class BatchCall extends DataCall<ResponseBatch> {
             return;
         }
         try {
-            RequestDecoder.Batch batch = RequestDecoder.readBatch(message);
-            if (batch.requests().isEmpty()) {
-                connection.getClock().recordMessage(batch.sentNanos());
-                answerProbe();
-            } else {
-                submitRequests(batch, checkCluster(batch.clusterId()));
-            }
+            session.executeBatch(RequestDecoder.readBatch(message), System.nanoTime());
             onReady();
         } catch (KopraException e) {
             Status status =
@@ -88,78 +50,27 @@ final class BatchCall extends DataCall<ResponseBatch> {
         if (call.isReady()) {
             releaseUnsentBytes();
         }
-        if (!isBatchRequested && getUnsentBytes() < MAX_BATCH_BYTES) {
+        if (!isBatchRequested && getUnsentBytes() < BatchSession.MAX_BATCH_BYTES) {
             isBatchRequested = true;
             call.request(1);
         }
     }
 
-    /** Returns why this node must execute no request that is meant for {@code clusterId}, or null if it may. */
-    private @Nullable RequestError checkCluster(String clusterId) {
-        String ownClusterId = shardMap.get().getClusterId();
-        if (clusterId.isEmpty() || clusterId.equals(ownClusterId)) {
-            return null;
-        }
-        return ownClusterId.isEmpty()
-                ? KopraException.createError(ErrorCode.UNAVAILABLE, "The node belongs to no cluster yet")
-                : KopraException.createError(
-                        ErrorCode.PERMISSION_DENIED,
-                        "The node belongs to cluster %s, which is not the one that this client first reached. Create a new client, and discard the old cluster's positions"
-                                .formatted(ownClusterId));
+    @Override
+    void discardResponses() {
+        session.close();
     }
 
-    private void submitRequests(RequestDecoder.Batch batch, @Nullable RequestError batchError) {
-        unansweredCount += batch.requests().size();
-        RequestQueue.Submission submission = createSubmission();
-        submission.recordTimestamp(batch.sentNanos());
-        List<Response> refusals = new ArrayList<>();
-        for (RequestDecoder decoder : batch.requests()) {
-            Response refusal = submission.addEncodedRequest(decoder, batchError);
-            if (refusal != null) {
-                refusals.add(refusal);
-            }
+    private void sendBatch(ResponseBatch batch) {
+        if (!isClosed()) {
+            sendMessage(batch);
+            onReady();
+            closeIfFinished();
         }
-        submission.flush();
-        if (!refusals.isEmpty()) {
-            sendResponses(refusals);
-        }
-    }
-
-    private void answerProbe() {
-        if (!isProbePending) {
-            isProbePending = true;
-            loop.submitEvent(
-                    Priority.CONTROL,
-                    () -> runOnIoThreadAfterIteration(() -> {
-                        isProbePending = false;
-                        sendResponses(List.of());
-                    }));
-        }
-    }
-
-    /** Sends at least one batch. */
-    private void sendResponses(List<Response> responses) {
-        int index = 0;
-        while (!isClosed()) {
-            ResponseBatch.Builder batch =
-                    ResponseBatch.newBuilder().setShardMapVersion(shardMap.get().getVersion());
-            for (int batchBytes = 0; index < responses.size() && batchBytes < MAX_BATCH_BYTES; index++) {
-                Response response = responses.get(index);
-                batch.addResponses(response);
-                batchBytes += response.getSerializedSize();
-            }
-            sendMessage(batch.build());
-            if (index == responses.size()) {
-                break;
-            }
-        }
-        unansweredCount -= responses.size();
-        onReady();
-        closeIfFinished();
     }
 
     private void closeIfFinished() {
-        if (isHalfClosed && unansweredCount == 0 && !isProbePending) {
+        if (isHalfClosed && !session.hasUnansweredRequests()) {
             closeCall(Status.OK);
         }
     }

@@ -1,28 +1,31 @@
 package io.kopra.server.rpc;
 
-import static io.kopra.server.peer.ServiceDefinitions.bindMethod;
+import static io.kopra.server.rpc.ServiceDefinitions.bindMethod;
 
 import io.grpc.ServerServiceDefinition;
-import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.clock.SenderClock;
 import io.kopra.core.runtime.Intervals;
-import io.kopra.server.peer.IoThreads;
-import io.kopra.server.peer.ServiceDefinitions;
-import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.Reactor;
+import io.kopra.server.loop.SystemClock;
+import io.kopra.server.security.Credential;
+import io.netty.channel.Channel;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
-/** The data API. */
+/** The data API, for gRPC calls and framed streams. */
 public final class KopraService {
-    private final EventLoop loop;
+    private final Reactor reactor;
     private final RequestQueue requests;
     private final Supplier<ShardMap> shardMap;
     private final Intervals intervals;
@@ -31,13 +34,13 @@ public final class KopraService {
 
     /** {@code shardMap} is called on any thread, and has version 0 while the node is empty. */
     public KopraService(
-            EventLoop loop,
+            Reactor reactor,
             RequestQueue requests,
             Supplier<ShardMap> shardMap,
             Intervals intervals,
             LongConsumer onConnectionClosed) {
         this.onConnectionClosed = onConnectionClosed;
-        this.loop = loop;
+        this.reactor = reactor;
         this.requests = requests;
         this.shardMap = shardMap;
         this.intervals = intervals;
@@ -47,20 +50,31 @@ public final class KopraService {
         return ServiceDefinitions.bindService(
                 KopraGrpc.getServiceDescriptor(),
                 List.of(
-                        bindMethod(KopraGrpc.getExecuteMethod(), (call, _) -> new UnaryCall(call, loop, requests)),
-                        bindMethod(KopraGrpc.getWatchMethod(), (call, _) -> new WatchCall(call, loop, requests)),
-                        bindMethod(
-                                KopraGrpc.getExecuteBatchesMethod(),
-                                (call, _) -> new BatchCall(call, loop, requests, shardMap)),
-                        bindMethod(KopraGrpc.getGetShardMapMethod(), ServerCalls.asyncUnaryCall(this::getShardMap))));
+                        bindMethod(KopraGrpc.getExecuteMethod(), (call, _) -> new UnaryCall(call, reactor, requests)),
+                        bindMethod(KopraGrpc.getWatchMethod(), (call, _) -> new WatchCall(call, reactor, requests)),
+                        bindMethod(KopraGrpc.getExecuteBatchesMethod(), (call, _) -> new BatchCall(call, this)),
+                        bindMethod(KopraGrpc.getGetShardMapMethod(), ServerCalls.asyncUnaryCall(this::sendShardMap))));
     }
 
-    ServerTransportFilter createConnectionFilter(IoThreads ioThreads) {
-        return ClientConnection.createFilter(
-                ioThreads,
-                intervals,
-                unsentBytes,
-                connectionId -> loop.submitEvent(Priority.CLIENT, () -> onConnectionClosed.accept(connectionId)));
+    ClientConnection openConnection(Channel socket, Credential credential) {
+        ClientConnection connection =
+                new ClientConnection(socket, credential, new SenderClock(SystemClock.INSTANCE, intervals), unsentBytes);
+        socket.closeFuture()
+                .addListener(
+                        _ -> reactor.submitEvent(Priority.CLIENT, () -> onConnectionClosed.accept(connection.getId())));
+        return connection;
+    }
+
+    BatchSession createSession(ClientConnection connection, Consumer<ResponseBatch> sender) {
+        return new BatchSession(reactor, requests, shardMap, connection, sender);
+    }
+
+    Reactor getReactor() {
+        return reactor;
+    }
+
+    ShardMap getShardMap() {
+        return shardMap.get();
     }
 
     /** Returns the response bytes that wait for clients to read them. */
@@ -68,7 +82,7 @@ public final class KopraService {
         return unsentBytes.get();
     }
 
-    private void getShardMap(InputStream unusedRequest, StreamObserver<ShardMap> responses) {
+    private void sendShardMap(InputStream unusedRequest, StreamObserver<ShardMap> responses) {
         ShardMap map = shardMap.get();
         if (map.getVersion() == 0) {
             responses.onError(Status.UNAVAILABLE

@@ -15,6 +15,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -72,8 +73,14 @@ final class RequestDecoder {
 
     /** Throws {@link KopraException} if {@code message} is too large or its requests cannot be told apart. */
     static Batch readBatch(InputStream message) {
-        byte[] bytes = readBytes(message);
-        CodedInputStream input = CodedInputStream.newInstance(bytes);
+        return readBatch(ByteBuffer.wrap(readBytes(message)), MAX_BATCH_REQUESTS);
+    }
+
+    /** The result refers to the array of {@code message}. The requests that it decodes do not. */
+    static Batch readBatch(ByteBuffer message, int maxRequestCount) {
+        byte[] bytes = message.array();
+        int startOffset = message.arrayOffset() + message.position();
+        CodedInputStream input = CodedInputStream.newInstance(bytes, startOffset, message.remaining());
         List<RequestDecoder> requests = new ArrayList<>();
         String clusterId = "";
         long sentNanos = 0;
@@ -81,9 +88,9 @@ final class RequestDecoder {
             for (int tag; (tag = input.readTag()) != 0; ) {
                 if (tag == BATCH_REQUEST_TAG) {
                     int length = input.readRawVarint32();
-                    requests.add(new RequestDecoder(bytes, input.getTotalBytesRead(), length));
+                    requests.add(new RequestDecoder(bytes, startOffset + input.getTotalBytesRead(), length));
                     input.skipRawBytes(length);
-                    Limits.checkLimit("The batch's request count", requests.size(), MAX_BATCH_REQUESTS);
+                    Limits.checkLimit("The batch's request count", requests.size(), maxRequestCount);
                 } else if (tag == BATCH_CLUSTER_ID_TAG) {
                     clusterId = input.readStringRequireUtf8();
                 } else if (tag == BATCH_SENT_NANOS_TAG) {

@@ -7,11 +7,9 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
-import io.kopra.core.runtime.RateThreshold;
 import io.kopra.server.metrics.RequestMetrics;
-import io.kopra.server.loop.EventLoop;
 import io.kopra.server.loop.Priority;
-import io.kopra.server.loop.SystemClock;
+import io.kopra.server.loop.Reactor;
 import io.kopra.server.security.Identity;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Admission control for client requests, between the I/O threads and the event loop. */
+/** Admission control for client requests. Those that an I/O thread has read wait here for the event loop. */
 public final class RequestQueue {
     /** About 12,000 small requests, which the event loop takes in well under a second. */
     static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -38,27 +36,24 @@ public final class RequestQueue {
 
     private static final RequestError QUEUE_SLOW = KopraException.createNodeOverloadError(
             "The request waited over " + MAX_QUEUED_NANOS / 1_000_000 + " ms in the node's queue");
-    /** From this rate on, a node is busy. */
-    static final int MIN_BUSY_REQUESTS_PER_SECOND = 1_000;
 
     private static final RequestError STOPPING =
             KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");
 
-    private final EventLoop loop;
+    private final Reactor reactor;
     private final BiConsumer<Call, Consumer<Response>> callHandler;
     private final RequestMetrics metrics;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean isDraining;
 
-    /** These three belong to the event loop. Watches are not counted: they have no end to wait for. */
+    /** These two belong to the event loop. Watches are not counted: they have no end to wait for. */
     private int runningCallCount;
 
     private @Nullable CountDownLatch drainedLatch;
-    private final RateThreshold requestRate = new RateThreshold(MIN_BUSY_REQUESTS_PER_SECOND);
 
     /** {@code callHandler} runs on the event loop, and responds exactly once, on the event loop. */
-    public RequestQueue(EventLoop loop, BiConsumer<Call, Consumer<Response>> callHandler, RequestMetrics metrics) {
-        this.loop = loop;
+    public RequestQueue(Reactor reactor, BiConsumer<Call, Consumer<Response>> callHandler, RequestMetrics metrics) {
+        this.reactor = reactor;
         this.callHandler = callHandler;
         this.metrics = metrics;
     }
@@ -67,45 +62,42 @@ public final class RequestQueue {
     public boolean drainRequests(Duration timeout) throws InterruptedException {
         isDraining = true;
         CountDownLatch latch = new CountDownLatch(1);
-        loop.submitEvent(Priority.CLIENT, () -> {
+        reactor.submitEvent(Priority.CLIENT, () -> {
             drainedLatch = latch;
             signalIfDrained();
         });
         return latch.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
-    /** Returns a collector for the requests of one message. {@code onResponse} runs on the event loop. */
-    Submission createSubmission(Identity identity, ClientConnection connection, Consumer<Response> onResponse) {
-        return new Submission(identity, connection, onResponse);
-    }
-
-    /** Returns whether a response may wait for others to the same client. Called on the event loop. */
-    boolean mayDelayResponses() {
-        return requestRate.isReached(SystemClock.INSTANCE.getMonotonicNanos()) && !isDraining;
+    /** Returns a collector for the requests of one message, which was read from its socket at {@code arrivalNanos}. */
+    Submission createSubmission(ResponseSink sink, long arrivalNanos) {
+        return new Submission(sink, arrivalNanos);
     }
 
     private void signalIfDrained() {
         CountDownLatch latch = drainedLatch;
         if (latch != null && runningCallCount == 0) {
             // Two steps, so that the responses of this iteration reach their I/O threads first.
-            loop.runAfterIteration(() -> loop.runAfterIteration(latch::countDown));
+            reactor.runAfterIteration(() -> reactor.runAfterIteration(latch::countDown));
         }
     }
 
-    /** Used by one I/O thread, which ends with {@link #flush}. */
+    /** Used by the socket's thread, which ends with {@link #flush}. */
     final class Submission {
         private final Identity identity;
         private final ClientConnection connection;
-        private final Consumer<Response> onResponse;
-        private final long arrivalNanos = System.nanoTime();
+        private final ResponseSink sink;
+        private final long arrivalNanos;
+        private final boolean isOnLoop = reactor.isCurrentThread();
         private List<Call> calls = new ArrayList<>();
         private long callBytes;
         private ClockEvidence clockEvidence = ClockEvidence.getDefaultInstance();
 
-        private Submission(Identity identity, ClientConnection connection, Consumer<Response> onResponse) {
-            this.identity = identity;
-            this.connection = connection;
-            this.onResponse = onResponse;
+        private Submission(ResponseSink sink, long arrivalNanos) {
+            this.sink = sink;
+            this.arrivalNanos = arrivalNanos;
+            connection = sink.getConnection();
+            identity = connection.getCredential().getIdentity();
         }
 
         /** Records the client's timestamp of the requests that follow, or 0 if they have none. */
@@ -156,8 +148,8 @@ public final class RequestQueue {
             calls = new ArrayList<>();
             callBytes = 0;
             queuedBytes.addAndGet(eventBytes);
-            long queuedNanos = System.nanoTime();
-            loop.submitEvent(Priority.CLIENT, () -> {
+            long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
+            reactor.dispatchEvent(Priority.CLIENT, () -> {
                 eventCalls.forEach(
                         System.nanoTime() - queuedNanos < MAX_QUEUED_NANOS ? this::runCall : this::refuseCall);
                 queuedBytes.addAndGet(-eventBytes);
@@ -169,7 +161,7 @@ public final class RequestQueue {
             if (isDraining) {
                 return STOPPING;
             }
-            return queuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
+            return !isOnLoop && queuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
         }
 
         private void addCall(Request request, long heapBytes, int expansionBytes) {
@@ -191,7 +183,7 @@ public final class RequestQueue {
             if (call.getRequest().hasWatch()) {
                 runCall(call);
             } else {
-                onResponse.accept(createRefusal(call.getRequest().getRequestId(), QUEUE_SLOW));
+                sink.acceptResponse(createRefusal(call.getRequest().getRequestId(), QUEUE_SLOW));
             }
         }
 
@@ -199,10 +191,9 @@ public final class RequestQueue {
             Request.OperationCase operation = call.getRequest().getOperationCase();
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
-            requestRate.countEvent();
             callHandler.accept(call, response -> {
                 metrics.recordResponse(operation, response, arrivalNanos);
-                onResponse.accept(response);
+                sink.acceptResponse(response);
                 runningCallCount -= runningCount;
                 signalIfDrained();
             });

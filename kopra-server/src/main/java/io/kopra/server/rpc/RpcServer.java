@@ -1,15 +1,21 @@
 package io.kopra.server.rpc;
 
-import static io.kopra.server.security.AccessControl.requireRole;
+import static io.kopra.server.rpc.GrpcConnections.requireRole;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.Empty;
 import io.grpc.BindableService;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.ProtoUtils;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
@@ -17,19 +23,19 @@ import io.kopra.api.proto.KopraGrpc;
 import io.kopra.client.config.Addresses;
 import io.kopra.client.config.Channels;
 import io.kopra.core.environment.Network;
-import io.kopra.server.peer.AcceptedSockets;
-import io.kopra.server.peer.IoThreads;
-import io.kopra.server.peer.PeerService;
-import io.kopra.server.security.AccessControl;
+import io.kopra.server.peer.PeerNetwork;
+import io.kopra.server.peer.PeerProtocol;
+import io.kopra.server.loop.IoThreads;
 import io.kopra.server.security.Identity.Role;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The node's one gRPC port. Handlers run on the I/O threads and never block. */
+/** The node's one port, for gRPC and framed streams. gRPC's handlers run on the I/O threads and never block. */
 public final class RpcServer {
     /** Allows one connection to carry 100,000 watch streams. */
     private static final int MAX_CALLS_PER_CONNECTION = 1 << 17;
@@ -41,31 +47,36 @@ public final class RpcServer {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     /** The services of one node. */
-    public record Services(KopraService kopra, BindableService admin, PeerService peer) {}
+    public record Services(KopraService kopra, BindableService admin, PeerNetwork peers) {}
 
     private final HealthStatusManager health = new HealthStatusManager();
     private final UnfinishedMessages unfinishedMessages = new UnfinishedMessages();
     private final ConnectionLimiter connectionLimiter;
+    private final ConnectionAcceptor acceptor;
     private final Server server;
 
     /** Listens at once. {@code sslContext} is null for plaintext, where every caller has every permission. */
     public RpcServer(
             String listenAddress,
-            @Nullable SslContext sslContext,
+            @Nullable Supplier<SslContext> sslContext,
             IoThreads ioThreads,
             Services services,
             ConnectionLimits limits)
             throws IOException {
         setServing(false);
         InetSocketAddress address = Addresses.parseAddress(listenAddress);
-        AcceptedSockets sockets = new AcceptedSockets();
-        connectionLimiter = new ConnectionLimiter(limits, sockets);
+        connectionLimiter = new ConnectionLimiter(limits);
+        GrpcConnections grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter);
+        acceptor = new ConnectionAcceptor(
+                sslContext,
+                connectionLimiter,
+                grpcConnections,
+                new StreamAcceptor(services, ioThreads, connectionLimiter, unfinishedMessages));
         server = NettyServerBuilder.forAddress(new InetSocketAddress(address.getHostString(), address.getPort()))
-                .channelFactory(() -> sockets.createServerSocket(connectionLimiter::startHandshake))
-                .bossEventLoopGroup(ioThreads.getGroup())
+                .channelFactory(acceptor::createServerSocket)
+                .bossEventLoopGroup(ioThreads.getHandshakeThread())
                 .workerEventLoopGroup(ioThreads.getGroup())
                 .directExecutor()
-                .sslContext(sslContext)
                 .flowControlWindow(Channels.FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(Network.MAX_FRAME_BYTES)
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
@@ -76,17 +87,14 @@ public final class RpcServer {
                 .permitKeepAliveWithoutCalls(true)
                 .addStreamTracerFactory(unfinishedMessages)
                 .addStreamTracerFactory(new AuxiliaryCalls())
-                .addTransportFilter(new AccessControl(sslContext == null))
-                .addTransportFilter(services.kopra().createConnectionFilter(ioThreads))
-                .addTransportFilter(connectionLimiter)
-                .intercept(connectionLimiter)
+                .addTransportFilter(grpcConnections)
                 .addService(requireRole(Role.CLIENT, services.kopra().bindService()))
                 .addService(requireRole(Role.CLIENT, health.getHealthService().bindService()))
                 .addService(requireRole(
                         Role.CLIENT, ProtoReflectionServiceV1.newInstance().bindService()))
                 .addService(requireRole(Role.CLIENT, createAlphaReflectionService()))
                 .addService(requireRole(Role.ADMIN, services.admin().bindService()))
-                .addService(requireRole(Role.NODE, services.peer().bindService(sockets)))
+                .addService(requireRole(Role.NODE, createPeerRefusal()))
                 .build();
         try {
             server.start();
@@ -101,6 +109,24 @@ public final class RpcServer {
     @SuppressWarnings("deprecation") // Python's reflection client knows only v1alpha.
     private static ServerServiceDefinition createAlphaReflectionService() {
         return ProtoReflectionService.newInstance().bindService();
+    }
+
+    /** Nodes of peer protocol version 1 call this method, and log the status with which it ends. */
+    private static ServerServiceDefinition createPeerRefusal() {
+        String serviceName = "kopra.internal.PeerTransport";
+        var marshaller = ProtoUtils.marshaller(Empty.getDefaultInstance());
+        var method = MethodDescriptor.newBuilder(marshaller, marshaller)
+                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
+                .setFullMethodName(serviceName + "/StreamFrames")
+                .build();
+        return ServerServiceDefinition.builder(serviceName)
+                .addMethod(method, (call, _) -> {
+                    call.close(
+                            Status.FAILED_PRECONDITION.withDescription(PeerProtocol.describeVersionConflict(1)),
+                            new Metadata());
+                    return new ServerCall.Listener<>() {};
+                })
+                .build();
     }
 
     /** Sets what the gRPC health service reports. */
@@ -123,5 +149,6 @@ public final class RpcServer {
     /** Closes the port and every connection. */
     public void stop() throws InterruptedException {
         server.shutdownNow().awaitTermination(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        acceptor.closeSockets();
     }
 }

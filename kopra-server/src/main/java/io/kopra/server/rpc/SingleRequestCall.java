@@ -3,20 +3,39 @@ package io.kopra.server.rpc;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kopra.api.proto.Response;
-import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Reactor;
 import java.io.InputStream;
 
 /** A call that carries exactly one request. */
 abstract class SingleRequestCall extends DataCall<Response> {
+    private final RequestQueue requests;
+    private final ResponseSink sink;
     private boolean hasRequest;
 
-    SingleRequestCall(ServerCall<InputStream, Response> call, EventLoop loop, RequestQueue requests) {
-        super(call, loop, requests);
+    SingleRequestCall(ServerCall<InputStream, Response> call, Reactor reactor, RequestQueue requests) {
+        super(call);
+        this.requests = requests;
+        sink = new ResponseSink(
+                reactor,
+                connection,
+                response ->
+                        reactor.runAfterIteration(() -> connection.runOnSocketThread(() -> sendResponse(response))));
         // gRPC cancels the call at a second message. Unrequested, it would escape the count of UnfinishedMessages.
         call.request(2);
     }
 
     abstract void handleRequest(InputStream message);
+
+    abstract void sendResponse(Response response);
+
+    final RequestQueue.Submission createSubmission() {
+        return requests.createSubmission(sink, System.nanoTime());
+    }
+
+    @Override
+    final void discardResponses() {
+        sink.close();
+    }
 
     @Override
     public final void onMessage(InputStream message) {

@@ -5,14 +5,14 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Response;
-import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Reactor;
 import java.io.InputStream;
 
 /** {@code Kopra.Execute}. */
 final class UnaryCall extends SingleRequestCall {
 
-    UnaryCall(ServerCall<InputStream, Response> call, EventLoop loop, RequestQueue requests) {
-        super(call, loop, requests);
+    UnaryCall(ServerCall<InputStream, Response> call, Reactor reactor, RequestQueue requests) {
+        super(call, reactor, requests);
     }
 
     @Override
@@ -31,11 +31,7 @@ final class UnaryCall extends SingleRequestCall {
     }
 
     @Override
-    void handleResponse(Response response, long arrivalNanos) {
-        runOnIoThreadAfterIteration(() -> sendResponse(response));
-    }
-
-    private void sendResponse(Response response) {
+    void sendResponse(Response response) {
         if (!isClosed()) {
             call.sendHeaders(new Metadata());
             sendMessage(response);

@@ -3,7 +3,6 @@ package io.kopra.server.rpc;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import io.kopra.core.proto.PeerTransportGrpc;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -20,19 +19,28 @@ final class UnfinishedMessages extends ServerStreamTracer.Factory {
     /** A connection may always hold this much, so that other clients cannot stop its batches of small requests. */
     private static final long RESERVED_CONNECTION_BYTES = 1 << 20;
 
-    private static final ServerStreamTracer PEER_TRACER = new ServerStreamTracer() {};
-
     private final AtomicLong totalBytes = new AtomicLong();
 
     long getTotalBytes() {
         return totalBytes.get();
     }
 
+    /** Counts {@code byteCount}, which may be negative. Returns why its stream must end, or null. */
+    @Nullable
+    String addBytes(ClientConnection connection, long byteCount) {
+        long connectionBytes = connection.addUnfinishedBytes(byteCount);
+        long nodeBytes = totalBytes.addAndGet(byteCount);
+        boolean isAboveLimit = connectionBytes > MAX_CONNECTION_BYTES
+                || (connectionBytes > RESERVED_CONNECTION_BYTES && nodeBytes > MAX_TOTAL_BYTES);
+        return isAboveLimit
+                ? "Unfinished messages hold %d bytes of this connection's limit of %d, and %d of the node's %d"
+                        .formatted(connectionBytes, MAX_CONNECTION_BYTES, nodeBytes, MAX_TOTAL_BYTES)
+                : null;
+    }
+
     @Override
     public ServerStreamTracer newServerStreamTracer(String fullMethodName, Metadata headers) {
-        boolean isPeerStream =
-                fullMethodName.equals(PeerTransportGrpc.getStreamFramesMethod().getFullMethodName());
-        return isPeerStream ? PEER_TRACER : new MessageTracer();
+        return new MessageTracer();
     }
 
     /** Runs on its connection's I/O thread. */
@@ -53,17 +61,11 @@ final class UnfinishedMessages extends ServerStreamTracer.Factory {
                 return;
             }
             messageBytes += byteCount;
-            long connectionBytes = connection.addUnfinishedBytes(byteCount);
-            long nodeBytes = totalBytes.addAndGet(byteCount);
-            if (connectionBytes > MAX_CONNECTION_BYTES
-                    || (connectionBytes > RESERVED_CONNECTION_BYTES && nodeBytes > MAX_TOTAL_BYTES)) {
+            String refusal = addBytes(connection, byteCount);
+            if (refusal != null) {
                 releaseMessage();
                 // gRPC resets the stream and frees its buffers, as it does for a message above the size limit.
-                throw Status.RESOURCE_EXHAUSTED
-                        .withDescription(
-                                "Unfinished messages hold %d bytes of this connection's limit of %d, and %d of the node's %d"
-                                        .formatted(connectionBytes, MAX_CONNECTION_BYTES, nodeBytes, MAX_TOTAL_BYTES))
-                        .asRuntimeException();
+                throw Status.RESOURCE_EXHAUSTED.withDescription(refusal).asRuntimeException();
             }
         }
 
@@ -80,8 +82,7 @@ final class UnfinishedMessages extends ServerStreamTracer.Factory {
 
         private void releaseMessage() {
             if (connection != null) {
-                long _ = connection.addUnfinishedBytes(-messageBytes);
-                totalBytes.addAndGet(-messageBytes);
+                String _ = addBytes(connection, -messageBytes);
                 messageBytes = 0;
             }
         }

@@ -8,7 +8,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
-import io.kopra.server.loop.EventLoop;
+import io.kopra.server.loop.Reactor;
 import java.io.InputStream;
 
 /** {@code Kopra.Watch}: each response starts the next watch request, once the client has read enough. */
@@ -21,8 +21,8 @@ final class WatchCall extends SingleRequestCall {
 
     private boolean isNextRequestDue;
 
-    WatchCall(ServerCall<InputStream, Response> call, EventLoop loop, RequestQueue requests) {
-        super(call, loop, requests);
+    WatchCall(ServerCall<InputStream, Response> call, Reactor reactor, RequestQueue requests) {
+        super(call, reactor, requests);
         call.sendHeaders(new Metadata());
     }
 
@@ -42,11 +42,6 @@ final class WatchCall extends SingleRequestCall {
         } catch (KopraException e) {
             sendError(createSubmission().createRefusal(request.getRequestId(), e.getError()));
         }
-    }
-
-    @Override
-    void handleResponse(Response response, long arrivalNanos) {
-        runOnIoThreadAfterIteration(() -> sendResponse(response));
     }
 
     @Override
@@ -70,7 +65,8 @@ final class WatchCall extends SingleRequestCall {
         }
     }
 
-    private void sendResponse(Response response) {
+    @Override
+    void sendResponse(Response response) {
         if (isClosed()) {
             return;
         }

@@ -1,8 +1,6 @@
 package io.kopra.server.security;
 
 import io.grpc.netty.GrpcSslContexts;
-import io.grpc.util.AdvancedTlsX509KeyManager;
-import io.grpc.util.AdvancedTlsX509TrustManager;
 import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
 import io.netty.handler.ssl.ClientAuth;
@@ -30,12 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class NodeTls {
     private static final Logger LOGGER = Logger.getLogger(NodeTls.class.getName());
 
-    private final TlsFiles files;
-    private final AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
-    private final AdvancedTlsX509TrustManager trustManager = createTrustManager();
-    private final SslContext serverContext;
-    private final SslContext clientContext;
+    /**
+     * The contexts of one version of the files. Each version has new ones, because a resumed session would carry the
+     * certificates of its first handshake, and a context resumes only its own sessions.
+     */
+    public record Contexts(SslContext server, SslContext client, Instant certificateExpiry) {}
 
+    private final TlsFiles files;
+    private volatile @Nullable Contexts contexts;
     private List<X509Certificate> loadedCertificates = List.of();
     private @Nullable String lastReloadError;
     private volatile Instant expiry = Instant.EPOCH;
@@ -43,18 +43,15 @@ public final class NodeTls {
     /** Throws if a file is missing or the certificate is not a valid node certificate of the authority. */
     public NodeTls(TlsFiles files) throws IOException {
         this.files = files;
-        // Built before any authority is loaded: a context names to clients, for good, those that it finds.
-        serverContext = buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE));
-        clientContext = buildContext(SslContextBuilder.forClient().keyManager(keyManager));
         loadFilesIfChanged();
     }
 
     public SslContext getServerContext() {
-        return serverContext;
+        return getContexts().server();
     }
 
-    public SslContext getClientContext() {
-        return clientContext;
+    public Contexts getContexts() {
+        return Objects.requireNonNull(contexts);
     }
 
     /** Returns when the first of the node's and the authorities' certificates expires. */
@@ -88,11 +85,13 @@ public final class NodeTls {
         PrivateKey key = PemFiles.readPrivateKey(files.key());
         try {
             verifyCertificate(authorities, chain, key);
-            trustManager.updateTrustCredentials(authorities);
         } catch (GeneralSecurityException e) {
             throw new IOException("Certificate " + files.certificate() + " is unusable: " + e.getMessage(), e);
         }
-        keyManager.updateIdentityCredentials(chain, key);
+        contexts = new Contexts(
+                buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), authorities),
+                buildContext(SslContextBuilder.forClient().keyManager(key, chain), authorities),
+                chain[0].getNotAfter().toInstant());
         loadedCertificates = certificates;
         expiry = certificates.stream()
                 .map(certificate -> certificate.getNotAfter().toInstant())
@@ -138,20 +137,11 @@ public final class NodeTls {
         }
     }
 
-    private SslContext buildContext(SslContextBuilder builder) throws SSLException {
+    private static SslContext buildContext(SslContextBuilder builder, X509Certificate[] authorities)
+            throws SSLException {
         return GrpcSslContexts.configure(builder, SslProvider.OPENSSL)
-                .trustManager(trustManager)
+                .trustManager(authorities)
                 .protocols("TLSv1.3")
                 .build();
-    }
-
-    private static AdvancedTlsX509TrustManager createTrustManager() {
-        try {
-            return AdvancedTlsX509TrustManager.newBuilder()
-                    .setVerification(AdvancedTlsX509TrustManager.Verification.CERTIFICATE_AND_HOST_NAME_VERIFICATION)
-                    .build();
-        } catch (CertificateException e) {
-            throw new IllegalStateException("The JDK cannot create a trust manager", e);
-        }
     }
 }

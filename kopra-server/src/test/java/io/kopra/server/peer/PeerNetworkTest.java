@@ -5,25 +5,31 @@ import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.Metadata;
-import io.grpc.stub.BlockingClientCall;
-import io.grpc.stub.MetadataUtils;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.CallOptions;
+import io.grpc.stub.ClientCalls;
+import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.StreamKind;
 import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.PeerTransportGrpc;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
+import io.kopra.server.TestStream;
 import io.kopra.server.loop.Priority;
 import io.kopra.server.security.CertificateAuthority;
 import io.kopra.server.security.NodeTls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +42,7 @@ class PeerNetworkTest {
     /** Lower than {@link #PEER_ADDRESS}, so the sender opens the live connection that both use. */
     private static final String SENDER_ADDRESS = "caller.invalid:7400";
 
+    private CertificateAuthority authority;
     private NodeTls tls;
     private StubServer sender;
     private StubServer receiver;
@@ -43,20 +50,20 @@ class PeerNetworkTest {
     @BeforeEach
     void startNodes(@TempDir Path directory) throws IOException {
         Duration validity = Duration.ofDays(1);
-        tls = new NodeTls(CertificateAuthority.createAuthority(directory, validity)
-                .issueNodeCertificate("node", List.of("peer.invalid", "caller.invalid", "127.0.0.1"), validity));
+        authority = CertificateAuthority.createAuthority(directory, validity);
+        tls = new NodeTls(authority.issueNodeCertificate(
+                "node", List.of("peer.invalid", "caller.invalid", "127.0.0.1"), validity));
         String senderAddress = Fixtures.findFreeAddress();
         receiver = new StubServer(
                 Fixtures.findFreeAddress(),
-                tls.getServerContext(),
-                new PeerDialer(PEER_ADDRESS, tls.getClientContext(), Map.of(SENDER_ADDRESS, senderAddress)));
+                tls::getServerContext,
+                new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, senderAddress)));
         startSender(senderAddress);
     }
 
     private void startSender(String address) throws IOException {
-        PeerDialer dialer =
-                new PeerDialer(SENDER_ADDRESS, tls.getClientContext(), Map.of(PEER_ADDRESS, receiver.address));
-        sender = new StubServer(address, tls.getServerContext(), dialer);
+        PeerDialer dialer = new PeerDialer(SENDER_ADDRESS, tls, Map.of(PEER_ADDRESS, receiver.address));
+        sender = new StubServer(address, tls::getServerContext, dialer);
     }
 
     @AfterEach
@@ -90,21 +97,26 @@ class PeerNetworkTest {
     @Test
     void dropsOnlyTheFullLaneWhileTheReceiverIsBlocked() throws Exception {
         Frame frame = createPaddedFrame(1 << 20);
+        sendFrame(Lane.CONTROL, createFrame(1).build());
+        takeNext(receiver.frames);
         CountDownLatch released = receiver.blockLoop();
 
-        waitUntil("frames are dropped after the window is full", () -> {
+        AtomicLong offeredCount = new AtomicLong(1);
+        waitUntil("frames are dropped after the socket is full", () -> {
+            offeredCount.incrementAndGet();
             sendFrame(Lane.BULK, frame);
-            return getTotal(sender, "sent_frames") >= 16 && getTotal(sender, "dropped_frames") > 50;
+            return getTotal(receiver, "received_frames") >= 2 && getTotal(sender, "dropped_frames") > 50;
         });
 
-        assertThat(getTotal(receiver, "received_frame_bytes"))
-                .isLessThan(2 * FrameReceiver.MAX_QUEUED_BYTES_PER_STREAM);
+        assertThat(getTotal(receiver, "received_frame_bytes")).isLessThan(2 * PeerConnection.MAX_QUEUED_BULK_BYTES);
         assertThat(getTotal(sender, "sent_frames")).isLessThan(25);
-        long receivedCount = getTotal(receiver, "received_frames");
+        long sentCount = getTotal(sender, "sent_frames");
         sendFrame(Lane.CONTROL, createFrame(42).build());
-        waitUntil("the control frame is queued", () -> getTotal(receiver, "received_frames") > receivedCount);
+        waitUntil("the control frame is sent", () -> getTotal(sender, "sent_frames") > sentCount);
         released.countDown();
-        waitUntil("the bulk lane resumes", () -> receiver.frames.size() > 25);
+        waitUntil(
+                "every frame that was not dropped arrives",
+                () -> receiver.frames.size() + getTotal(sender, "dropped_frames") == offeredCount.get());
         assertThat(receiver.frames).anyMatch(received -> received.getSyncedSequence() == 42);
     }
 
@@ -118,7 +130,7 @@ class PeerNetworkTest {
             return getTotal(sender, "failed_peer_connections") >= 3;
         });
 
-        receiver = new StubServer(receiver.address, tls.getServerContext());
+        receiver = new StubServer(receiver.address, tls::getServerContext);
 
         waitUntil("a frame arrives", () -> {
             sendFrame(Lane.CONTROL, createFrame(3).build());
@@ -130,8 +142,8 @@ class PeerNetworkTest {
     void reopensALinkThatWasClosedAsIdle() throws Exception {
         sendFrame(Lane.LIVE, createFrame(1).build());
         takeNext(receiver.frames);
-        sender.loop.submitEvent(Priority.LIVE, sender.network::closeIdleLinks);
-        sender.loop.submitEvent(Priority.LIVE, sender.network::closeIdleLinks);
+        sender.reactor.submitEvent(Priority.LIVE, sender.network::closeIdleLinks);
+        sender.reactor.submitEvent(Priority.LIVE, sender.network::closeIdleLinks);
 
         sendFrame(Lane.LIVE, createFrame(2).build());
 
@@ -143,7 +155,10 @@ class PeerNetworkTest {
     void returnsFramesOnTheLiveStreamOfALowerAddress() throws Exception {
         openLiveStream();
         // No connection to the sender can be opened from here on.
-        sender.rpcServer.stop();
+        CountDownLatch released = new CountDownLatch(1);
+        sender.ioThreads.getHandshakeThread().execute(() -> {
+            var _ = Uninterruptibles.awaitUninterruptibly(released, Duration.ofMinutes(1));
+        });
         Frame paddedFrame = createPaddedFrame(100 << 10);
 
         // Several times the flow control limits, in steps that stay below the limit of the queue.
@@ -157,6 +172,7 @@ class PeerNetworkTest {
         }
 
         assertThat(getTotal(receiver, "failed_peer_connections")).isZero();
+        released.countDown();
     }
 
     @Test
@@ -172,14 +188,41 @@ class PeerNetworkTest {
     }
 
     @Test
-    void returnsNoFrameToACallerOfAnEarlierRelease() throws Exception {
-        var stream = openStreamWithoutReturnAddress();
-        stream.write(createFrame(1).setSenderAddress(SENDER_ADDRESS).build());
-        takeNext(receiver.frames);
+    void keepsItsLinksThroughTheExpiryOfARenewedCertificate() throws Exception {
+        authority.renewCertificate("node", Duration.ofSeconds(4));
+        tls.reloadFiles();
+        Instant oldExpiry = tls.getContexts().certificateExpiry();
+        openLiveStream();
 
+        authority.renewCertificate("node", Duration.ofDays(1));
+        tls.reloadFiles();
+        waitUntil("the old certificate has expired", () -> Instant.now().isAfter(oldExpiry.plusMillis(1)));
+        sendFrame(Lane.LIVE, createFrame(1).build());
         returnFrame(createFrame(2).build());
 
+        assertThat(takeNext(receiver.frames).getSyncedSequence()).isEqualTo(1);
         assertThat(takeNext(sender.frames).getSyncedSequence()).isEqualTo(2);
+        assertThat(getTotal(sender, "failed_peer_connections")).isZero();
+    }
+
+    @Test
+    void abandonsAConnectionWhoseDataStaysUnacknowledged() throws Exception {
+        openLiveStream();
+        Frame frame = createPaddedFrame(1 << 20);
+        List<String> messages = new CopyOnWriteArrayList<>();
+        Logger logger = Logger.getLogger(PeerLink.class.getName());
+        logger.setFilter(logRecord -> messages.add(logRecord.getMessage()));
+        CountDownLatch released = receiver.blockLoop();
+
+        // TCP_USER_TIMEOUT also limits the time for which the receiver's window stays closed.
+        waitUntil("the connection fails", () -> {
+            sendFrame(Lane.LIVE, frame);
+            return !messages.isEmpty();
+        });
+
+        released.countDown();
+        logger.setFilter(null);
+        assertThat(messages.getFirst()).doesNotContain("nothing arrived");
     }
 
     @Test
@@ -194,7 +237,7 @@ class PeerNetworkTest {
 
     @Test
     void dropsFramesToAMalformedAddress() throws Exception {
-        sender.loop.submitEvent(
+        sender.reactor.submitEvent(
                 Priority.LIVE,
                 () -> sender.network.sendFrame("", Lane.LIVE, createFrame(1).build()));
 
@@ -202,27 +245,27 @@ class PeerNetworkTest {
     }
 
     @Test
-    void refusesAnotherFormatVersionOrClusterByName() throws Exception {
-        assertRefused(createFrame(1).setFormatVersion(99).build(), "format version 99");
-        assertRefused(
-                createFrame(1).setClusterId("other").build(), "cluster other, and this node to cluster test-cluster");
+    void refusesAnotherProtocolVersionOrClusterByName() throws Exception {
+        assertThat(openStream(99).awaitCloseCause()).contains("peer protocol version 99");
+        TestStream stream = openStream(Node.FORMAT_VERSION);
+        stream.sendData(createFrame(1).setClusterId("other").build());
+        assertThat(stream.awaitCloseCause()).contains("cluster other, and the receiver to cluster test-cluster");
         assertThat(receiver.frames).isEmpty();
     }
 
-    private void assertRefused(Frame frame, String expectedMessage) throws Exception {
-        var stream = openStreamWithoutReturnAddress();
-        stream.write(frame);
-        assertThatThrownBy(stream::read).hasMessageContainingAll("FAILED_PRECONDITION", expectedMessage);
+    @Test
+    void refusesAPeerThatCallsOverGrpc() {
+        var method = KopraGrpc.getExecuteBatchesMethod().toBuilder()
+                .setFullMethodName("kopra.internal.PeerTransport/StreamFrames")
+                .build();
+        var stream = ClientCalls.blockingBidiStreamingCall(
+                receiver.openChannel(tls.getContexts().client()), method, CallOptions.DEFAULT);
+
+        assertThatThrownBy(stream::read).hasMessageContainingAll("FAILED_PRECONDITION", "peer protocol version 1");
     }
 
-    private BlockingClientCall<Frame, Frame> openStreamWithoutReturnAddress() throws Exception {
-        Metadata headers = new Metadata();
-        headers.put(PeerService.LANE_HEADER, Lane.LIVE.name());
-        var stream = PeerTransportGrpc.newBlockingV2Stub(receiver.openChannel(tls.getClientContext()))
-                .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
-                .streamFrames();
-        stream.read();
-        return stream;
+    private TestStream openStream(int version) {
+        return TestStream.openStream(receiver, tls.getContexts().client(), StreamKind.STREAM_KIND_PEER_LIVE, version);
     }
 
     private void openLiveStream() throws InterruptedException {
@@ -231,11 +274,11 @@ class PeerNetworkTest {
     }
 
     private void returnFrame(Frame frame) {
-        receiver.loop.submitEvent(Priority.LIVE, () -> receiver.network.sendFrame(SENDER_ADDRESS, Lane.LIVE, frame));
+        receiver.reactor.submitEvent(Priority.LIVE, () -> receiver.network.sendFrame(SENDER_ADDRESS, Lane.LIVE, frame));
     }
 
     private void sendFrame(Lane lane, Frame frame) {
-        sender.loop.submitEvent(Priority.LIVE, () -> sender.network.sendFrame(PEER_ADDRESS, lane, frame));
+        sender.reactor.submitEvent(Priority.LIVE, () -> sender.network.sendFrame(PEER_ADDRESS, lane, frame));
     }
 
     private static long getTotal(StubServer server, String name) {

@@ -20,11 +20,15 @@ import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.ResponseBatch;
+import io.kopra.api.proto.StreamKind;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.client.config.Addresses;
 import io.kopra.client.config.TlsFiles;
+import io.kopra.client.transport.ClientProtocol;
+import io.kopra.core.Node;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
+import io.kopra.server.TestStream;
 import io.kopra.server.security.CertificateAuthority;
 import io.kopra.server.security.NodeTls;
 import io.netty.buffer.Unpooled;
@@ -47,7 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ConnectionLimiterTest {
-    private static final ConnectionLimits LIMITS = new ConnectionLimits(3, 4 << 20);
+    private static final ConnectionLimits LIMITS = new ConnectionLimits(3, 5, 3, 4 << 20);
     private static final Duration ONE_DAY = Duration.ofDays(1);
 
     /** The node must buffer the responses that a stream's client has not read, beyond this. */
@@ -56,6 +60,7 @@ class ConnectionLimiterTest {
     private static final Request WATCH =
             Request.newBuilder().setWatch(WatchRequest.getDefaultInstance()).build();
 
+    private NodeTls tls;
     private TlsFiles clientFiles;
     private TlsFiles adminFiles;
     private StubServer server;
@@ -65,10 +70,10 @@ class ConnectionLimiterTest {
     @BeforeEach
     void startServer(@TempDir Path directory) throws IOException, StatusException {
         CertificateAuthority authority = CertificateAuthority.createAuthority(directory, ONE_DAY);
-        NodeTls tls = new NodeTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY));
+        tls = new NodeTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY));
         clientFiles = authority.issueClientCertificate("client", "", ONE_DAY);
         adminFiles = authority.issueAdminCertificate("admin", ONE_DAY);
-        server = new StubServer(Fixtures.findFreeAddress(), tls.getServerContext(), LIMITS);
+        server = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext, LIMITS);
         channel = openConnection(clientFiles);
         otherChannel = openConnection(clientFiles);
     }
@@ -92,11 +97,50 @@ class ConnectionLimiterTest {
     }
 
     @Test
+    void refusesAnAdminButNotAPeerAtTheSocketLimit() throws Exception {
+        for (int socketCount = 2; socketCount < LIMITS.maxSocketCount(); socketCount++) {
+            assertThat(openStream(adminFiles).isAccepted()).isTrue();
+        }
+
+        assertThat(openStream(adminFiles).awaitCloseCause()).contains("limit of 5 connections");
+        assertThatThrownBy(() -> openConnection(adminFiles)).isInstanceOf(StatusException.class);
+        assertThat(TestStream.openStream(
+                                server,
+                                tls.getContexts().client(),
+                                StreamKind.STREAM_KIND_PEER_CONTROL,
+                                Node.FORMAT_VERSION)
+                        .isAccepted())
+                .isTrue();
+    }
+
+    @Test
+    void leavesHalfOfTheFileDescriptorsToStorageAndPeers() {
+        ConnectionLimits limits = ConnectionLimits.computeLimits(16L << 30, 1_024);
+
+        assertThat(limits.maxHandshakeCount() + limits.maxSocketCount()).isEqualTo(512);
+        assertThat(limits.maxClientCount()).isBetween(256, limits.maxSocketCount() - 1);
+    }
+
+    @Test
+    void closesAFramedStreamThatLeavesItsResponsesUnread() throws Exception {
+        respondWithBytes(1 << 20);
+        TestStream stream = openStream(clientFiles);
+        stream.getChannel().config().setAutoRead(false);
+
+        stream.sendData(KopraServiceTest.createBatch(1, 30));
+
+        assertThat(Fixtures.takeNext(server.closedConnectionIds))
+                .isEqualTo(server.calls.element().getConnectionId());
+        getShardMap(otherChannel);
+        waitUntil("nothing is unsent", () -> server.kopraService.getUnsentBytes() == 0);
+    }
+
+    @Test
     void endsTheOldestHandshakeAtTheConnectionLimit() throws Exception {
         InetSocketAddress address = Addresses.parseAddress(server.address);
         try (Closer closer = Closer.create()) {
             List<Socket> silentSockets = new ArrayList<>();
-            while (silentSockets.size() < LIMITS.maxConnectionCount()) {
+            while (silentSockets.size() < LIMITS.maxHandshakeCount()) {
                 silentSockets.add(closer.register(new Socket(address.getHostString(), address.getPort())));
             }
 
@@ -114,7 +158,7 @@ class ConnectionLimiterTest {
         server.callHandler = (_, _) -> {};
         var stub = KopraGrpc.newBlockingV2Stub(channel);
         var firstWatch = stub.watch(WATCH);
-        long maxCallCount = LIMITS.maxBytes() / MeteredSocket.BYTES_PER_CALL;
+        long maxCallCount = LIMITS.maxBytes() / MeteredGrpcSocket.BYTES_PER_CALL;
         for (int callCount = 1; callCount < maxCallCount; callCount++) {
             var _ = stub.watch(WATCH);
         }
@@ -233,5 +277,10 @@ class ConnectionLimiterTest {
         return RequestBatch.newBuilder()
                 .addRequests(Request.newBuilder().setGroupId("g".repeat(groupIdLength)))
                 .build();
+    }
+
+    private TestStream openStream(TlsFiles files) {
+        return TestStream.openStream(
+                server, files.createClientContext(), StreamKind.STREAM_KIND_CLIENT, ClientProtocol.VERSION);
     }
 }

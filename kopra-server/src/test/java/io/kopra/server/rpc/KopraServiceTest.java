@@ -289,7 +289,7 @@ class KopraServiceTest {
         assertThat(server.requests.drainRequests(Duration.ofMillis(20))).isFalse();
         assertThat(stub.execute(Request.getDefaultInstance()).getError().getCode())
                 .isEqualTo(ErrorCode.UNAVAILABLE);
-        server.loop.submitEvent(Priority.LIVE, responder);
+        server.reactor.submitEvent(Priority.LIVE, responder);
 
         assertThat(server.requests.drainRequests(Fixtures.TIMEOUT)).isTrue();
         assertThat(runningResponse.get().hasError()).isFalse();
@@ -312,7 +312,7 @@ class KopraServiceTest {
                 .isPositive();
     }
 
-    private static RequestBatch createBatch(long firstId, int requestCount) {
+    static RequestBatch createBatch(long firstId, int requestCount) {
         return RequestBatch.newBuilder()
                 .addAllRequests(LongStream.range(firstId, firstId + requestCount)
                         .mapToObj(id -> Request.newBuilder().setRequestId(id).build())
@@ -338,7 +338,7 @@ class KopraServiceTest {
                 .build();
     }
 
-    private static Request createWatch(long afterPosition) {
+    static Request createWatch(long afterPosition) {
         return Request.newBuilder()
                 .setWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition))
                 .build();

@@ -18,18 +18,23 @@ import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
+import io.kopra.api.proto.StreamKind;
 import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
+import io.kopra.client.transport.ClientProtocol;
+import io.kopra.core.Node;
 import io.kopra.core.proto.Call;
-import io.kopra.core.proto.PeerTransportGrpc;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
+import io.kopra.server.TestStream;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +58,7 @@ class AccessControlTest {
         authority = CertificateAuthority.createAuthority(directory, ONE_DAY);
         nodeFiles = authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY);
         tls = new NodeTls(nodeFiles);
-        server = new StubServer(Fixtures.findFreeAddress(), tls.getServerContext());
+        server = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext);
     }
 
     @AfterEach
@@ -63,38 +68,51 @@ class AccessControlTest {
 
     @Test
     void limitsAClientToTheDataApiAndItsPrefix() throws Exception {
-        Channel channel = openChannel(authority.issueClientCertificate("client", "mail/", ONE_DAY));
+        TlsFiles files = authority.issueClientCertificate("client", "mail/", ONE_DAY);
+        Channel channel = openChannel(files);
 
         assertThat(executeRequest(channel)).isEqualTo(Status.Code.OK);
         Call call = takeNext(server.calls);
         assertThat(call.getGroupPrefix()).isEqualTo("mail/");
         assertThat(call.getIsPrivileged()).isFalse();
+        openClientStream(server, files.createClientContext())
+                .sendData(RequestBatch.newBuilder()
+                        .addRequests(Request.getDefaultInstance())
+                        .build());
+        assertThat(takeNext(server.calls))
+                .returns("mail/", Call::getGroupPrefix)
+                .returns(false, Call::getIsPrivileged);
         assertThat(getNodeStatus(channel)).isEqualTo(Status.Code.PERMISSION_DENIED);
-        assertThat(openPeerStream(channel)).isEqualTo(Status.Code.PERMISSION_DENIED);
+        assertThat(openPeerStream(files).awaitCloseCause()).contains("requires role NODE");
     }
 
     @Test
     void allowsAnAdminEverythingButFrames() throws Exception {
-        Channel channel = openChannel(authority.issueAdminCertificate("admin", ONE_DAY));
+        TlsFiles files = authority.issueAdminCertificate("admin", ONE_DAY);
+        Channel channel = openChannel(files);
 
         assertThat(executeRequest(channel)).isEqualTo(Status.Code.OK);
         assertThat(takeNext(server.calls).getIsPrivileged()).isTrue();
         assertThat(getNodeStatus(channel)).isEqualTo(Status.Code.OK);
-        assertThat(openPeerStream(channel)).isEqualTo(Status.Code.PERMISSION_DENIED);
+        assertThat(openPeerStream(files).awaitCloseCause()).contains("requires role NODE");
     }
 
     @Test
     void givesNothingToAConnectionWithoutAValidCertificate() throws Exception {
         TlsFiles foreign = issueForeignCertificate();
-        List<Channel> channels = List.of(
-                server.openChannel(null),
-                server.openChannel(GrpcSslContexts.forClient()
+        List<SslContext> contexts = Arrays.asList(
+                null,
+                GrpcSslContexts.forClient()
                         .trustManager(nodeFiles.ca().toFile())
-                        .build()),
-                openChannel(authority.issueAdminCertificate("expired", Duration.ofMinutes(-1))),
-                openChannel(foreign));
+                        .build(),
+                authority
+                        .issueAdminCertificate("expired", Duration.ofMinutes(-1))
+                        .createClientContext(),
+                foreign.createClientContext());
 
-        for (Channel channel : channels) {
+        for (SslContext context : contexts) {
+            assertThat(openClientStream(server, context).isAccepted()).isFalse();
+            Channel channel = server.openChannel(context);
             assertThat(executeRequest(channel)).isNotEqualTo(Status.Code.OK);
             assertThat(getCode(
                             () -> HealthGrpc.newBlockingV2Stub(channel).check(HealthCheckRequest.getDefaultInstance())))
@@ -111,25 +129,31 @@ class AccessControlTest {
                 .trustManager(client.ca().toFile())
                 .clientAuth(ClientAuth.REQUIRE)
                 .build();
-        try (StubServer other = new StubServer(Fixtures.findFreeAddress(), clientAsServer)) {
-            assertThat(executeRequest(other.openChannel(tls.getClientContext())))
+        try (StubServer other = new StubServer(Fixtures.findFreeAddress(), () -> clientAsServer)) {
+            assertThat(executeRequest(other.openChannel(tls.getContexts().client())))
                     .isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(openClientStream(other, tls.getContexts().client()).isAccepted())
+                    .isFalse();
         }
     }
 
     @Test
     void refusesAServerWhoseCertificateNamesAnotherHost() throws Exception {
         NodeTls otherTls = new NodeTls(authority.issueNodeCertificate("b1", List.of("db.example"), ONE_DAY));
-        try (StubServer other = new StubServer(Fixtures.findFreeAddress(), otherTls.getServerContext())) {
-            assertThat(executeRequest(other.openChannel(tls.getClientContext())))
+        try (StubServer other = new StubServer(Fixtures.findFreeAddress(), otherTls::getServerContext)) {
+            assertThat(executeRequest(other.openChannel(tls.getContexts().client())))
                     .isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(openClientStream(other, tls.getContexts().client()).isAccepted())
+                    .isFalse();
         }
     }
 
     @Test
     void endsAStreamWhoseCertificateExpires() throws Exception {
         assertThat(executeRequest(openChannel(nodeFiles))).isEqualTo(Status.Code.OK);
-        Channel channel = openChannel(authority.issueClientCertificate("client", "", Duration.ofSeconds(3)));
+        TlsFiles files = authority.issueClientCertificate("client", "", Duration.ofSeconds(3));
+        Channel channel = openChannel(files);
+        TestStream framedStream = openClientStream(server, files.createClientContext());
         var stream = KopraGrpc.newBlockingV2Stub(channel).executeBatches();
         Callable<Object> probe = () -> {
             stream.write(RequestBatch.getDefaultInstance());
@@ -140,6 +164,8 @@ class AccessControlTest {
         waitUntil("the stream is refused", () -> getCode(probe) == Status.Code.UNAUTHENTICATED);
 
         assertThat(executeRequest(channel)).isEqualTo(Status.Code.UNAUTHENTICATED);
+        framedStream.sendData(RequestBatch.getDefaultInstance());
+        assertThat(framedStream.awaitCloseCause()).contains("certificate expired at");
     }
 
     @Test
@@ -187,9 +213,13 @@ class AccessControlTest {
         return getCode(() -> AdminGrpc.newBlockingV2Stub(channel).getStatus(GetStatusRequest.getDefaultInstance()));
     }
 
-    private static Status.Code openPeerStream(Channel channel) throws Exception {
-        return getCode(() ->
-                PeerTransportGrpc.newBlockingV2Stub(channel).streamFrames().read());
+    private TestStream openPeerStream(TlsFiles files) {
+        return TestStream.openStream(
+                server, files.createClientContext(), StreamKind.STREAM_KIND_PEER_LIVE, Node.FORMAT_VERSION);
+    }
+
+    private static TestStream openClientStream(StubServer target, SslContext sslContext) {
+        return TestStream.openStream(target, sslContext, StreamKind.STREAM_KIND_CLIENT, ClientProtocol.VERSION);
     }
 
     private static Status.Code getCode(Callable<?> operation) throws Exception {

@@ -1,4 +1,4 @@
-package io.kopra.server.peer;
+package io.kopra.server.rpc;
 
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
@@ -12,7 +12,7 @@ import java.util.List;
  * Binds generated gRPC methods to handlers that decode their own requests. Such a handler knows a message's size before
  * it decodes it, and can answer a malformed one with the cause, where gRPC would answer UNKNOWN.
  */
-public final class ServiceDefinitions {
+final class ServiceDefinitions {
     /** The stream is valid until the listener's {@code onMessage} returns, and {@code available} is its length. */
     private static final MethodDescriptor.Marshaller<InputStream> UNDECODED = new MethodDescriptor.Marshaller<>() {
         @Override
@@ -28,18 +28,14 @@ public final class ServiceDefinitions {
 
     private ServiceDefinitions() {}
 
-    public static <R> ServerMethodDefinition<InputStream, R> bindMethod(
+    static <R> ServerMethodDefinition<InputStream, R> bindMethod(
             MethodDescriptor<?, R> method, ServerCallHandler<InputStream, R> handler) {
         return ServerMethodDefinition.create(
                 method.toBuilder(UNDECODED, method.getResponseMarshaller()).build(), handler);
     }
 
-    static MethodDescriptor<InputStream, InputStream> withEncodedMessages(MethodDescriptor<?, ?> method) {
-        return method.toBuilder(UNDECODED, UNDECODED).build();
-    }
-
     /** Keeps the schema of {@code service}, which reflection serves. */
-    public static ServerServiceDefinition bindService(
+    static ServerServiceDefinition bindService(
             ServiceDescriptor service, List<ServerMethodDefinition<InputStream, ?>> methods) {
         ServiceDescriptor.Builder descriptor =
                 ServiceDescriptor.newBuilder(service.getName()).setSchemaDescriptor(service.getSchemaDescriptor());

@@ -1,52 +1,55 @@
 package io.kopra.server.loop;
 
+import io.kopra.client.transport.FlushPacer;
 import io.kopra.core.environment.Workers;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * The one thread that runs a node's protocol. An iteration runs queued events, by {@link Priority} if the loop is
- * behind, waits briefly for the jobs that they submitted, and then flushes. {@link Pacer} decides whether the next one
- * starts with the next event or after a delay, during which producers do not wake the thread.
+ * The event loop: one thread that reads the sockets of peers and clients, runs the protocol, and writes its output. An
+ * iteration polls the sockets, runs the events by {@link Priority}, and flushes once. While {@link FlushPacer} delays the
+ * next iteration, nothing wakes the thread (journal/reactor.md).
  */
-public final class EventLoop {
+public final class Reactor {
     /** After this time, an iteration takes only one event from each remaining queue, so that control events get a turn. */
     static final long MAX_EVENT_NANOS = Duration.ofMillis(5).toNanos();
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-
-    /** Which producers wake the thread. */
-    private enum Wakers {
-        NONE,
-        WORKERS,
-        ALL
-    }
+    private static final long MAX_POLL_NANOS = Duration.ofHours(1).toNanos();
 
     private final List<Queue<Runnable>> queues = Arrays.stream(Priority.values())
             .<Queue<Runnable>>map(_ -> new ConcurrentLinkedQueue<>())
             .toList();
+    private final long[] inputBytes = new long[queues.size()];
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
-    private final List<Runnable> nextFlushTasks = new ArrayList<>();
-    private final AtomicReference<Wakers> wakers = new AtomicReference<>(Wakers.NONE);
     private final long intervalNanos;
-    private final Pacer pacer;
+    private final FlushPacer pacer;
+    private final Consumer<Throwable> failureHandler;
     private final WorkerPool workers;
     private final Thread thread;
+    private final ManualIoEventLoop eventLoop;
 
     private LongSupplier finishIteration = () -> Long.MAX_VALUE;
 
     /** The previous iteration emptied its queues. */
     private boolean isKeepingUp;
 
+    /** A channel handler has called the protocol since the last flush. */
+    private boolean hasUnflushedEvent;
+
+    private volatile boolean isAwaitingJobs;
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
@@ -55,18 +58,21 @@ public final class EventLoop {
      * @param iterationInterval the time between iterations under load; zero turns pacing off
      * @param failureHandler receives whatever an event or a job throws. The loop runs nothing after that.
      */
-    public EventLoop(Duration iterationInterval, Consumer<Throwable> failureHandler) {
-        Thread.UncaughtExceptionHandler exceptionHandler = (_, failure) -> {
-            requestStop();
-            failureHandler.accept(failure);
-        };
+    public Reactor(Duration iterationInterval, Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
         intervalNanos = iterationInterval.toNanos();
-        pacer = new Pacer(intervalNanos);
+        pacer = new FlushPacer(intervalNanos, getNanos());
+        Thread.UncaughtExceptionHandler exceptionHandler = (_, failure) -> reportFailure(failure);
         workers = new WorkerPool(this::signalJobsFinished, exceptionHandler);
-        thread = Thread.ofPlatform()
-                .name("kopra-loop")
-                .uncaughtExceptionHandler(exceptionHandler)
-                .unstarted(this::runIterations);
+        thread = new FastThreadLocalThread(this::runThread, "kopra-loop");
+        thread.setUncaughtExceptionHandler(exceptionHandler);
+        eventLoop = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+            // Netty calls this again after it has enabled wake-ups, so no event is missed.
+            @Override
+            protected boolean canBlock() {
+                return !hasWork();
+            }
+        };
     }
 
     /** Starts the thread. {@code finishIteration} ends each iteration, and returns the time of the next due work. */
@@ -75,27 +81,51 @@ public final class EventLoop {
         thread.start();
     }
 
+    /** Releases the file descriptors of a reactor that will not be started. Only its own thread can close them. */
+    public void cancelStart() {
+        isStopped = true;
+        thread.start();
+    }
+
     public Workers getWorkers() {
         return workers;
+    }
+
+    /** Returns this thread as the event loop of Netty channels, which need an {@link InputQueue}. */
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    public boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
     }
 
     /** Queues {@code event}, from any thread. The caller enforces the bound that {@code priority} names. */
     public void submitEvent(Priority priority, Runnable event) {
         getQueue(priority).add(event);
-        wakeThreadIf(Wakers.ALL);
-    }
-
-    /** Runs {@code task} at the end of this iteration, so that other threads are woken once. Called on the loop. */
-    public void runAfterIteration(Runnable task) {
-        flushTasks.add(task);
+        eventLoop.wakeup();
     }
 
     /**
-     * Runs {@code task} at the end of the next iteration, which starts within about one interval. Called from a task of
-     * {@link #runAfterIteration}.
+     * Runs {@code event} at once if the caller is on the loop, and otherwise queues it. A channel handler calls the
+     * protocol only through this, because Netty would treat a violated invariant as the failure of one connection.
      */
-    public void runAfterNextIteration(Runnable task) {
-        nextFlushTasks.add(task);
+    public void dispatchEvent(Priority priority, Runnable event) {
+        if (!isCurrentThread()) {
+            submitEvent(priority, event);
+        } else if (!isStopped) {
+            hasUnflushedEvent = true;
+            try {
+                event.run();
+            } catch (RuntimeException | Error failure) {
+                reportFailure(failure);
+            }
+        }
+    }
+
+    /** Runs {@code task} in the flush that ends this iteration. Called on the loop. */
+    public void runAfterIteration(Runnable task) {
+        flushTasks.add(task);
     }
 
     public long getIterationCount() {
@@ -111,17 +141,44 @@ public final class EventLoop {
         return workers.getThreadCount();
     }
 
-    /** Makes the current event the last. Any thread may call this. */
+    public boolean isStopped() {
+        return isStopped;
+    }
+
+    /** Makes the current event the last, after which the loop closes its sockets. Any thread may call this. */
     public void requestStop() {
         isStopped = true;
         LockSupport.unpark(thread);
+        eventLoop.wakeup();
     }
 
     /** Stops the loop and the workers. Returns false if one of their threads is still running after a timeout. */
     public boolean stop() throws InterruptedException {
         requestStop();
-        boolean hasLoopEnded = thread.getState() == Thread.State.NEW || thread.join(STOP_TIMEOUT);
-        return hasLoopEnded && workers.stop();
+        if (thread.getState() == Thread.State.NEW) {
+            cancelStart();
+        }
+        return thread.join(STOP_TIMEOUT) && workers.stop();
+    }
+
+    /** Counts bytes that wait in the {@link InputQueue}s of {@code priority}, and returns their new total. */
+    @SuppressWarnings("EnumOrdinal")
+    long addInputBytes(Priority priority, long byteCount) {
+        inputBytes[priority.ordinal()] += byteCount;
+        return inputBytes[priority.ordinal()];
+    }
+
+    private void reportFailure(Throwable failure) {
+        requestStop();
+        failureHandler.accept(failure);
+    }
+
+    private void runThread() {
+        dispatchEvent(Priority.CONTROL, this::runIterations);
+        var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!eventLoop.isTerminated()) {
+            eventLoop.runNow();
+        }
     }
 
     private void runIterations() {
@@ -133,22 +190,21 @@ public final class EventLoop {
             if (isStopped) {
                 return;
             }
+            hasUnflushedEvent = false;
             long dueNanos = finishIteration.getAsLong();
             if (isStopped) {
                 return;
             }
+            workers.dispatchJobs(getNanos());
             for (Runnable task; (task = flushTasks.poll()) != null; ) {
                 task.run();
             }
-            flushTasks.addAll(nextFlushTasks);
-            nextFlushTasks.clear();
             iterationCount = Math.incrementExact(iterationCount);
             if (wasDelayed) {
                 pacer.recordDelay(eventCount);
             }
-            workers.dispatchJobs(getNanos());
-            wasDelayed = delayUntil(pacer.recordIteration(startNanos));
-            awaitWork(flushTasks.isEmpty() ? dueNanos : Math.min(dueNanos, startNanos + intervalNanos));
+            wasDelayed = delayUntil(pacer.recordFlush(startNanos));
+            pollUntilWork(dueNanos);
         }
     }
 
@@ -163,8 +219,8 @@ public final class EventLoop {
             eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos);
             workers.dispatchJobs(getNanos());
         }
-        for (Queue<Runnable> queue : queues.subList(1, queues.size())) {
-            eventCount += runQueue(queue, deadlineNanos);
+        for (int index = 1; index < queues.size(); index++) {
+            eventCount += runQueue(queues.get(index), deadlineNanos);
         }
         isKeepingUp = getNanos() < deadlineNanos;
         workers.dispatchJobs(getNanos());
@@ -202,12 +258,12 @@ public final class EventLoop {
         for (long nowNanos = getNanos();
                 workers.hasJobsInRound() && nowNanos < deadlineNanos && !isStopped;
                 nowNanos = getNanos()) {
-            wakers.set(Wakers.WORKERS);
+            isAwaitingJobs = true;
             workers.dispatchJobs(nowNanos);
             if (!workers.hasCallbacks()) {
                 LockSupport.parkNanos(this, deadlineNanos - nowNanos);
             }
-            wakers.set(Wakers.NONE);
+            isAwaitingJobs = false;
             runJobCallbacks();
         }
     }
@@ -223,40 +279,33 @@ public final class EventLoop {
         return true;
     }
 
-    private void awaitWork(long dueNanos) {
-        while (!isStopped) {
-            wakers.set(Wakers.ALL);
+    /** Reads the sockets at least once, and then until there is an event or {@code dueNanos} has come. */
+    private void pollUntilWork(long dueNanos) {
+        do {
             long nowNanos = getNanos();
-            // Read before the callbacks: a worker adds one job's callback before it takes the next job.
             boolean hasQueuedJobs = workers.dispatchJobs(nowNanos);
-            if (nowNanos >= dueNanos || workers.hasCallbacks() || hasEvents()) {
-                break;
+            if (nowNanos >= dueNanos) {
+                eventLoop.runNow();
+            } else {
+                eventLoop.run(Math.min(dueNanos - nowNanos, hasQueuedJobs ? WorkerPool.BLOCKED_NANOS : MAX_POLL_NANOS));
             }
-            long timeoutNanos = dueNanos - nowNanos;
-            LockSupport.parkNanos(
-                    this, hasQueuedJobs ? Math.min(timeoutNanos, WorkerPool.BLOCKED_NANOS) : timeoutNanos);
-        }
-        wakers.set(Wakers.NONE);
+        } while (!hasWork() && getNanos() < dueNanos);
     }
 
-    private boolean hasEvents() {
-        for (Queue<Runnable> queue : queues) {
-            if (!queue.isEmpty()) {
+    private boolean hasWork() {
+        for (int index = 0; index < queues.size(); index++) {
+            if (!queues.get(index).isEmpty()) {
                 return true;
             }
         }
-        return false;
+        return isStopped || hasUnflushedEvent || workers.hasCallbacks() || !flushTasks.isEmpty();
     }
 
     private void signalJobsFinished() {
-        wakeThreadIf(Wakers.WORKERS);
-        wakeThreadIf(Wakers.ALL);
-    }
-
-    private void wakeThreadIf(Wakers expectedWakers) {
-        if (wakers.get() == expectedWakers && wakers.compareAndSet(expectedWakers, Wakers.NONE)) {
+        if (isAwaitingJobs) {
             LockSupport.unpark(thread);
         }
+        eventLoop.wakeup();
     }
 
     private static long getNanos() {

@@ -14,19 +14,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class EventLoopTest {
+class ReactorTest {
     private final BlockingQueue<Object> results = new LinkedBlockingQueue<>();
-    private EventLoop loop = new EventLoop(Duration.ofMillis(1), results::add);
+    private Reactor reactor = new Reactor(Duration.ofMillis(1), results::add);
 
     @AfterEach
     void stopLoop() throws InterruptedException {
-        assertThat(loop.stop()).isTrue();
+        assertThat(reactor.stop()).isTrue();
     }
 
     @Test
     void servesQueuesInPriorityOrder() throws Exception {
         for (Priority priority : List.of(Priority.values()).reversed()) {
-            loop.submitEvent(priority, () -> results.add(priority));
+            reactor.submitEvent(priority, () -> results.add(priority));
         }
         startLoop();
 
@@ -37,9 +37,9 @@ class EventLoopTest {
 
     @Test
     void runsStorageCallbackThatArrivesDuringAnIterationBeforeItsFlush() throws Exception {
-        loop.submitEvent(Priority.LIVE, () -> {
-            loop.runAfterIteration(() -> results.add("flush"));
-            loop.submitEvent(Priority.STORAGE, () -> results.add("storage"));
+        reactor.submitEvent(Priority.LIVE, () -> {
+            reactor.runAfterIteration(() -> results.add("flush"));
+            reactor.submitEvent(Priority.STORAGE, () -> results.add("storage"));
         });
         startLoop();
 
@@ -49,11 +49,11 @@ class EventLoopTest {
 
     @Test
     void servesLiveBeforeClientsAfterAnIterationThatRanOutOfTime() throws Exception {
-        loop.submitEvent(Priority.LIVE, () -> {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(EventLoop.MAX_EVENT_NANOS));
-            loop.runAfterIteration(() -> {
-                loop.submitEvent(Priority.CLIENT, () -> results.add("client"));
-                loop.submitEvent(Priority.LIVE, () -> results.add("live"));
+        reactor.submitEvent(Priority.LIVE, () -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Reactor.MAX_EVENT_NANOS));
+            reactor.runAfterIteration(() -> {
+                reactor.submitEvent(Priority.CLIENT, () -> results.add("client"));
+                reactor.submitEvent(Priority.LIVE, () -> results.add("live"));
             });
         });
         startLoop();
@@ -64,19 +64,19 @@ class EventLoopTest {
 
     @Test
     void servesControlAndBulkWhileLiveNeverEmpties() throws Exception {
-        loop.submitEvent(Priority.LIVE, this::resubmitLiveEvent);
+        reactor.submitEvent(Priority.LIVE, this::resubmitLiveEvent);
         startLoop();
 
-        loop.submitEvent(Priority.BULK, () -> results.add("bulk"));
+        reactor.submitEvent(Priority.BULK, () -> results.add("bulk"));
         assertThat(takeNext(results)).isEqualTo("bulk");
-        loop.submitEvent(Priority.CONTROL, () -> results.add("control"));
+        reactor.submitEvent(Priority.CONTROL, () -> results.add("control"));
         assertThat(takeNext(results)).isEqualTo("control");
     }
 
     @Test
     void runsAnIterationWhenWorkIsDueAndOtherwiseSleeps() throws Exception {
         long dueNanos = SystemClock.INSTANCE.getMonotonicNanos() + 100_000_000;
-        loop.start(() -> {
+        reactor.start(() -> {
             if (SystemClock.INSTANCE.getMonotonicNanos() < dueNanos) {
                 return dueNanos;
             }
@@ -86,45 +86,45 @@ class EventLoopTest {
 
         assertThat(takeNext(results)).isEqualTo("due");
         Thread.sleep(50);
-        assertThat(loop.getIterationCount()).isBetween(1L, 2L);
+        assertThat(reactor.getIterationCount()).isBetween(1L, 2L);
     }
 
     @Test
     void losesNoWakeUpInAChainOfEventsAndJobs() throws Exception {
-        loop = new EventLoop(Duration.ZERO, results::add);
+        reactor = new Reactor(Duration.ZERO, results::add);
         startLoop();
 
         for (int index = 0; index < 5_000; index++) {
             int value = index;
-            loop.submitEvent(Priority.CLIENT, () -> loop.getWorkers().submitJob(() -> value, results::add));
+            reactor.submitEvent(Priority.CLIENT, () -> reactor.getWorkers().submitJob(() -> value, results::add));
             assertThat(takeNext(results)).isEqualTo(value);
         }
     }
 
     @Test
     void limitsTheIterationRateUnderLoad() throws Exception {
-        loop = new EventLoop(Duration.ofMillis(20), results::add);
+        reactor = new Reactor(Duration.ofMillis(20), results::add);
         AtomicLong eventCount = new AtomicLong();
         startLoop();
 
         waitUntil("the loop delays an iteration", () -> {
             for (int index = 0; index < 3; index++) {
-                loop.submitEvent(Priority.LIVE, eventCount::incrementAndGet);
+                reactor.submitEvent(Priority.LIVE, eventCount::incrementAndGet);
             }
-            return loop.getDelayCount() >= 3;
+            return reactor.getDelayCount() >= 3;
         });
 
-        assertThat(eventCount.get()).isGreaterThan(loop.getIterationCount());
+        assertThat(eventCount.get()).isGreaterThan(reactor.getIterationCount());
     }
 
     @Test
     void finishesChainedJobsInTheIterationThatSubmittedThem() throws Exception {
-        loop = new EventLoop(Duration.ofSeconds(60), results::add);
-        loop.submitEvent(
+        reactor = new Reactor(Duration.ofSeconds(60), results::add);
+        reactor.submitEvent(
                 Priority.CLIENT,
-                () -> loop.getWorkers()
-                        .submitJob(() -> 1, first -> loop.getWorkers().submitJob(() -> first + 1, results::add)));
-        loop.start(() -> {
+                () -> reactor.getWorkers()
+                        .submitJob(() -> 1, first -> reactor.getWorkers().submitJob(() -> first + 1, results::add)));
+        reactor.start(() -> {
             results.add("flush");
             return Long.MAX_VALUE;
         });
@@ -139,17 +139,17 @@ class EventLoopTest {
         int blockedCount = WorkerPool.MAX_RUNNING_THREADS + 10;
         startLoop();
 
-        loop.submitEvent(Priority.CLIENT, () -> {
+        reactor.submitEvent(Priority.CLIENT, () -> {
             for (int index = 0; index < blockedCount; index++) {
-                loop.getWorkers()
+                reactor.getWorkers()
                         .submitJob(
                                 () -> Uninterruptibles.awaitUninterruptibly(released, Duration.ofMinutes(1)), _ -> {});
             }
-            loop.getWorkers().submitJob(() -> "unblocked", results::add);
+            reactor.getWorkers().submitJob(() -> "unblocked", results::add);
         });
 
         assertThat(takeNext(results)).isEqualTo("unblocked");
-        assertThat(loop.getWorkerCount()).isGreaterThan(blockedCount);
+        assertThat(reactor.getWorkerCount()).isGreaterThan(blockedCount);
         released.countDown();
     }
 
@@ -158,9 +158,9 @@ class EventLoopTest {
         CountDownLatch released = new CountDownLatch(1);
         startLoop();
 
-        loop.submitEvent(Priority.CLIENT, () -> {
-            loop.getWorkers().submitJob(() -> "first", results::add);
-            loop.getWorkers()
+        reactor.submitEvent(Priority.CLIENT, () -> {
+            reactor.getWorkers().submitJob(() -> "first", results::add);
+            reactor.getWorkers()
                     .submitJob(() -> Uninterruptibles.awaitUninterruptibly(released, Duration.ofMinutes(1)), _ -> {});
         });
 
@@ -173,16 +173,16 @@ class EventLoopTest {
         AssertionError failure = new AssertionError("job failure");
         startLoop();
 
-        loop.submitEvent(
+        reactor.submitEvent(
                 Priority.CLIENT,
-                () -> loop.getWorkers()
+                () -> reactor.getWorkers()
                         .submitJob(
                                 () -> {
                                     throw failure;
                                 },
                                 results::add));
         assertThat(takeNext(results)).isSameAs(failure);
-        loop.submitEvent(Priority.CONTROL, () -> results.add("late event"));
+        reactor.submitEvent(Priority.CONTROL, () -> results.add("late event"));
         Thread.sleep(20);
 
         assertThat(results).isEmpty();
@@ -191,22 +191,22 @@ class EventLoopTest {
     @Test
     void doesNotFlushAnIterationWhoseEventThrew() throws Exception {
         IllegalStateException failure = new IllegalStateException("event failure");
-        loop.submitEvent(Priority.LIVE, () -> {
-            loop.runAfterIteration(() -> results.add("flush"));
+        reactor.submitEvent(Priority.LIVE, () -> {
+            reactor.runAfterIteration(() -> results.add("flush"));
             throw failure;
         });
         startLoop();
 
         assertThat(takeNext(results)).isSameAs(failure);
-        assertThat(loop.stop()).isTrue();
+        assertThat(reactor.stop()).isTrue();
         assertThat(results).isEmpty();
     }
 
     private void startLoop() {
-        loop.start(() -> Long.MAX_VALUE);
+        reactor.start(() -> Long.MAX_VALUE);
     }
 
     private void resubmitLiveEvent() {
-        loop.submitEvent(Priority.LIVE, this::resubmitLiveEvent);
+        reactor.submitEvent(Priority.LIVE, this::resubmitLiveEvent);
     }
 }

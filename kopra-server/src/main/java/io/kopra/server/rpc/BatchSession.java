@@ -1,0 +1,138 @@
+package io.kopra.server.rpc;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ResponseBatch;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.server.loop.Priority;
+import io.kopra.server.loop.Reactor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the request batches of one stream, and answers with one batch for each iteration of the event loop. An empty
+ * batch is a liveness probe, which the event loop answers. Called on the socket's thread.
+ */
+final class BatchSession {
+    /** A response batch ends with the response that reaches this size. */
+    static final int MAX_BATCH_BYTES = 1 << 20;
+
+    private final Reactor reactor;
+    private final RequestQueue requests;
+    private final Supplier<ShardMap> shardMap;
+    private final ClientConnection connection;
+    private final Consumer<ResponseBatch> sender;
+    private final ResponseSink sink;
+    private long unansweredCount;
+    private boolean isProbePending;
+
+    /** Belongs to the event loop. */
+    private List<Response> iterationResponses = new ArrayList<>();
+
+    /** {@code sender} runs on the socket's thread. */
+    BatchSession(
+            Reactor reactor,
+            RequestQueue requests,
+            Supplier<ShardMap> shardMap,
+            ClientConnection connection,
+            Consumer<ResponseBatch> sender) {
+        this.reactor = reactor;
+        this.requests = requests;
+        this.shardMap = shardMap;
+        this.connection = connection;
+        this.sender = sender;
+        sink = new ResponseSink(reactor, connection, this::collectResponse);
+    }
+
+    /** {@code arrivalNanos} is the {@link System#nanoTime} at which the batch was read from the socket. */
+    void executeBatch(RequestDecoder.Batch batch, long arrivalNanos) {
+        RequestQueue.Submission submission = requests.createSubmission(sink, arrivalNanos);
+        submission.recordTimestamp(batch.sentNanos());
+        if (batch.requests().isEmpty()) {
+            answerProbe();
+            return;
+        }
+        unansweredCount += batch.requests().size();
+        RequestError batchError = checkCluster(batch.clusterId());
+        List<Response> refusals = new ArrayList<>();
+        for (RequestDecoder decoder : batch.requests()) {
+            Response refusal = submission.addEncodedRequest(decoder, batchError);
+            if (refusal != null) {
+                refusals.add(refusal);
+            }
+        }
+        submission.flush();
+        if (!refusals.isEmpty()) {
+            sendResponses(refusals);
+        }
+    }
+
+    boolean hasUnansweredRequests() {
+        return unansweredCount > 0 || isProbePending;
+    }
+
+    void close() {
+        sink.close();
+    }
+
+    /** Returns why this node must execute no request that is meant for {@code clusterId}, or null if it may. */
+    private @Nullable RequestError checkCluster(String clusterId) {
+        String ownClusterId = shardMap.get().getClusterId();
+        if (clusterId.isEmpty() || clusterId.equals(ownClusterId)) {
+            return null;
+        }
+        return ownClusterId.isEmpty()
+                ? KopraException.createError(ErrorCode.UNAVAILABLE, "The node belongs to no cluster yet")
+                : KopraException.createError(
+                        ErrorCode.PERMISSION_DENIED,
+                        "The node belongs to cluster %s, which is not the one that this client first reached. Create a new client, and discard the old cluster's positions"
+                                .formatted(ownClusterId));
+    }
+
+    private void collectResponse(Response response) {
+        if (iterationResponses.isEmpty()) {
+            reactor.runAfterIteration(this::flushResponses);
+        }
+        iterationResponses.add(response);
+    }
+
+    private void flushResponses() {
+        List<Response> responses = iterationResponses;
+        iterationResponses = new ArrayList<>();
+        connection.runOnSocketThread(() -> sendResponses(responses));
+    }
+
+    private void answerProbe() {
+        if (isProbePending) {
+            return;
+        }
+        isProbePending = true;
+        Runnable sendAnswer = () -> {
+            isProbePending = false;
+            sendResponses(List.of());
+        };
+        reactor.dispatchEvent(
+                Priority.CONTROL, () -> reactor.runAfterIteration(() -> connection.runOnSocketThread(sendAnswer)));
+    }
+
+    /** Sends at least one batch. */
+    private void sendResponses(List<Response> responses) {
+        int index = 0;
+        do {
+            ResponseBatch.Builder batch =
+                    ResponseBatch.newBuilder().setShardMapVersion(shardMap.get().getVersion());
+            for (int batchBytes = 0; index < responses.size() && batchBytes < MAX_BATCH_BYTES; index++) {
+                Response response = responses.get(index);
+                batch.addResponses(response);
+                batchBytes += response.getSerializedSize();
+            }
+            unansweredCount -= batch.getResponsesCount();
+            sender.accept(batch.build());
+        } while (index < responses.size());
+    }
+}

@@ -1,0 +1,95 @@
+package io.kopra.server.rpc;
+
+import io.grpc.Attributes;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServerTransportFilter;
+import io.grpc.Status;
+import io.kopra.server.security.Credential;
+import io.kopra.server.security.Identity.Role;
+import io.netty.channel.Channel;
+import java.net.SocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Attaches its {@link ClientConnection} to each gRPC transport, and checks each call against that connection's certificate
+ * and limits. gRPC itself knows neither the certificate nor, in its API, the socket. Thread-safe.
+ */
+final class GrpcConnections extends ServerTransportFilter {
+    private static final Attributes.Key<MeteredSocket> SOCKET = Attributes.Key.create("kopra-metered-socket");
+
+    private record Endpoints(
+            @Nullable SocketAddress localAddress, @Nullable SocketAddress remoteAddress) {}
+
+    private final KopraService service;
+    private final ConnectionLimiter limiter;
+    private final Map<Endpoints, ClientConnection> connections = new ConcurrentHashMap<>();
+
+    GrpcConnections(KopraService service, ConnectionLimiter limiter) {
+        this.service = service;
+        this.limiter = limiter;
+    }
+
+    /** Returns {@code definition}, refusing callers that lack {@code role}. */
+    static ServerServiceDefinition requireRole(Role role, ServerServiceDefinition definition) {
+        return ServerInterceptors.intercept(definition, new CallGuard(role));
+    }
+
+    /** Called before gRPC gets {@code socket}. */
+    void addSocket(Channel socket, Credential credential) {
+        Endpoints endpoints = new Endpoints(socket.localAddress(), socket.remoteAddress());
+        ClientConnection connection = service.openConnection(socket, credential);
+        connections.put(endpoints, connection);
+        socket.closeFuture().addListener(_ -> connections.remove(endpoints, connection));
+    }
+
+    @Override
+    public Attributes transportReady(Attributes attributes) {
+        ClientConnection connection = connections.get(new Endpoints(
+                attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+        if (connection == null) {
+            // The socket has closed.
+            return attributes;
+        }
+        MeteredSocket socket = new MeteredGrpcSocket(connection);
+        boolean _ = limiter.admitSocket(socket);
+        return attributes.toBuilder()
+                .set(ClientConnection.KEY, connection)
+                .set(SOCKET, socket)
+                .build();
+    }
+
+    private record CallGuard(Role requiredRole) implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            Status refusal = checkCall(call);
+            if (refusal != null) {
+                call.close(refusal, new Metadata());
+                return new ServerCall.Listener<>() {};
+            }
+            return next.startCall(call, headers);
+        }
+
+        /** One read can hold thousands of calls, and gRPC starts them even after their connection has closed. */
+        private @Nullable Status checkCall(ServerCall<?, ?> call) {
+            MeteredSocket socket = call.getAttributes().get(SOCKET);
+            if (socket == null) {
+                return Status.UNAVAILABLE;
+            }
+            socket.measureBytes();
+            return socket.isClosed()
+                    ? Status.RESOURCE_EXHAUSTED
+                    : socket.connection
+                            .getCredential()
+                            .checkRole(requiredRole, call.getMethodDescriptor().getFullMethodName());
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.kopra.server.security;
+
+import io.grpc.Status;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.server.security.Identity.Role;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Objects;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** What the certificate at the other end of a connection allows, and until when. */
+public final class Credential {
+    /** For a node without TLS, where every caller has every permission. */
+    public static final Credential INSECURE = new Credential(Identity.NODE, Long.MAX_VALUE, null);
+
+    /** Exactly one of the two is null. */
+    private final @Nullable Identity identity;
+
+    private final @Nullable String invalidReason;
+    private final long expiryMillis;
+
+    private Credential(@Nullable Identity identity, long expiryMillis, @Nullable String invalidReason) {
+        this.identity = identity;
+        this.expiryMillis = expiryMillis;
+        this.invalidReason = invalidReason;
+    }
+
+    /** Reads the certificate of a finished handshake. One that names no valid role fails every {@link #checkRole}. */
+    public static Credential readFromSession(SSLSession session) {
+        try {
+            X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+            return new Credential(
+                    Identity.readFromCertificate(certificate),
+                    certificate.getNotAfter().toInstant().toEpochMilli(),
+                    null);
+        } catch (SSLPeerUnverifiedException | CertificateParsingException | IllegalArgumentException e) {
+            return new Credential(null, 0, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Requires that {@link #checkRole} has succeeded. */
+    public Identity getIdentity() {
+        return Objects.requireNonNull(identity);
+    }
+
+    public long getExpiryMillis() {
+        return expiryMillis;
+    }
+
+    /**
+     * Returns a refusal of {@code operationName} unless the certificate has {@code role} and has not expired. Streams call
+     * this for each message.
+     */
+    public @Nullable Status checkRole(Role role, String operationName) {
+        if (identity == null) {
+            return Status.UNAUTHENTICATED.withDescription(invalidReason);
+        }
+        if (!identity.hasRole(role)) {
+            return Status.PERMISSION_DENIED.withDescription("%s requires role %s, and the certificate has role %s"
+                    .formatted(operationName, role, identity.role()));
+        }
+        return System.currentTimeMillis() <= expiryMillis
+                ? null
+                : Status.UNAUTHENTICATED.withDescription(
+                        "The connection's certificate expired at " + Instant.ofEpochMilli(expiryMillis));
+    }
+
+    /** Like {@link #checkRole}, but throws {@link KopraException}. */
+    public void requireRole(Role role, String operationName) {
+        Status refusal = checkRole(role, operationName);
+        if (refusal != null) {
+            throw new KopraException(ErrorCode.PERMISSION_DENIED, String.valueOf(refusal.getDescription()));
+        }
+    }
+}

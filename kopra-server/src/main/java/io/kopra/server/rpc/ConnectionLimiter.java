@@ -34,6 +34,12 @@ final class ConnectionLimiter {
         return totalBytes.get();
     }
 
+    /** Returns whether {@code metered} should start no further call, so that no connection needs to be closed. */
+    boolean isMemoryLow(MeteredSocket metered) {
+        long halfBytes = limits.maxBytes() / 2;
+        return totalBytes.get() > halfBytes && metered.getBytes() > halfBytes / limits.maxClientCount();
+    }
+
     /** A connection has no role yet, so at the limit the oldest handshake ends, and a new peer can still connect. */
     synchronized void startHandshake(Channel channel) {
         if (handshakes.size() >= limits.maxHandshakeCount()) {

@@ -13,6 +13,7 @@ import io.grpc.Status;
 import io.kopra.server.security.Credential;
 import io.kopra.server.security.Identity.Role;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,7 +60,12 @@ final class GrpcConnections extends ServerTransportFilter {
             return attributes;
         }
         MeteredSocket socket = new MeteredGrpcSocket(connection);
-        boolean _ = limiter.admitSocket(socket);
+        if (limiter.admitSocket(socket)) {
+            Http2ConnectionHandler http2 = connection.getSocket().pipeline().get(Http2ConnectionHandler.class);
+            http2.decoder()
+                    .frameListener(
+                            new UnaryCallShedder(http2, service.getRequests(), () -> limiter.isMemoryLow(socket)));
+        }
         return attributes.toBuilder()
                 .set(ClientConnection.KEY, connection)
                 .set(SOCKET, socket)

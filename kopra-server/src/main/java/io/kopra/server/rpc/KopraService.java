@@ -69,6 +69,10 @@ public final class KopraService {
         return new BatchSession(reactor, requests, shardMap, connection, sender);
     }
 
+    RequestQueue getRequests() {
+        return requests;
+    }
+
     Reactor getReactor() {
         return reactor;
     }

@@ -47,7 +47,7 @@ final class RequestDecoder {
             RequestBatch.SENT_NANOS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
     private static final int REQUEST_SENT_NANOS_TAG =
             Request.SENT_NANOS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
-    private static final int REQUEST_ID_TAG = Request.REQUEST_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+    static final int REQUEST_ID_TAG = Request.REQUEST_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
 
     /** The fields of a {@link RequestBatch}. */
     record Batch(List<RequestDecoder> requests, String clusterId, long sentNanos) {}

@@ -37,6 +37,10 @@ public final class RequestQueue {
     private static final RequestError QUEUE_SLOW = KopraException.createNodeOverloadError(
             "The request waited over " + MAX_QUEUED_NANOS / 1_000_000 + " ms in the node's queue");
 
+    private static final long BACKLOG_NANOS = Duration.ofMillis(100).toNanos();
+    private static final RequestError UNREAD =
+            KopraException.createNodeOverloadError("The node cannot keep up with unary calls");
+
     private static final RequestError STOPPING =
             KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");
 
@@ -45,6 +49,9 @@ public final class RequestQueue {
     private final RequestMetrics metrics;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean isDraining;
+
+    /** How long the last request from an I/O thread waited for the event loop. */
+    private volatile long lastWaitNanos;
 
     /** These two belong to the event loop. Watches are not counted: they have no end to wait for. */
     private int runningCallCount;
@@ -72,6 +79,16 @@ public final class RequestQueue {
     /** Returns a collector for the requests of one message, which was read from its socket at {@code arrivalNanos}. */
     Submission createSubmission(ResponseSink sink, long arrivalNanos) {
         return new Submission(sink, arrivalNanos);
+    }
+
+    /** Returns whether a request from an I/O thread would probably wait for long. */
+    boolean isBacklogged() {
+        return lastWaitNanos >= BACKLOG_NANOS && queuedBytes.get() >= MAX_QUEUED_BYTES / 32;
+    }
+
+    Response refuseUnreadRequest(long requestId) {
+        metrics.recordError(UNREAD.getCode());
+        return Response.newBuilder().setRequestId(requestId).setError(UNREAD).build();
     }
 
     private void signalIfDrained() {
@@ -150,8 +167,11 @@ public final class RequestQueue {
             queuedBytes.addAndGet(eventBytes);
             long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
             reactor.dispatchEvent(Priority.CLIENT, () -> {
-                eventCalls.forEach(
-                        System.nanoTime() - queuedNanos < MAX_QUEUED_NANOS ? this::runCall : this::refuseCall);
+                long waitNanos = System.nanoTime() - queuedNanos;
+                if (!isOnLoop) {
+                    lastWaitNanos = waitNanos;
+                }
+                eventCalls.forEach(waitNanos < MAX_QUEUED_NANOS ? this::runCall : this::refuseCall);
                 queuedBytes.addAndGet(-eventBytes);
             });
         }

@@ -15,6 +15,7 @@ import io.grpc.Metadata;
 import io.grpc.StatusException;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
@@ -168,6 +169,19 @@ class ConnectionLimiterTest {
 
         assertThatThrownBy(firstWatch::read).hasMessageContaining("above the node's limit of " + LIMITS.maxBytes());
         assertOnlyTheLargestConnectionCloses();
+    }
+
+    @Test
+    void refusesUnaryCallsInsteadOfClosingTheirConnection() throws Exception {
+        server.callHandler = (_, _) -> {};
+        var stub = KopraGrpc.newFutureStub(channel);
+        for (int callCount = 0; callCount < 2 * LIMITS.maxBytes() / MeteredGrpcSocket.BYTES_PER_CALL; callCount++) {
+            var _ = stub.execute(Request.getDefaultInstance());
+        }
+
+        assertThat(stub.execute(Request.getDefaultInstance()).get().getError().getCode())
+                .isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(server.closedConnectionIds).isEmpty();
     }
 
     @Test

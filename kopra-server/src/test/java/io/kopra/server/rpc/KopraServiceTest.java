@@ -5,6 +5,7 @@ import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.Channel;
@@ -189,6 +190,43 @@ class KopraServiceTest {
         assertThat(readResponses(stream, 2))
                 .extracting(response -> response.getError().getCode())
                 .containsExactly(ErrorCode.OVERLOADED, ErrorCode.ERROR_CODE_UNSPECIFIED);
+    }
+
+    @Test
+    void refusesUnaryCallsUnreadWhileTheLoopIsBehindAndThenRecovers() throws Exception {
+        CountDownLatch started = new CountDownLatch(1);
+        CountDownLatch finished = new CountDownLatch(1);
+        var defaultHandler = server.callHandler;
+        server.callHandler = (call, onResponse) -> {
+            started.countDown();
+            Uninterruptibles.awaitUninterruptibly(finished);
+            defaultHandler.accept(call, onResponse);
+        };
+        CountDownLatch released = server.blockLoop();
+        var stream = stub.executeBatches();
+        stream.write(RequestBatch.newBuilder()
+                .addAllRequests(Collections.nCopies(1_000, createWatch(0)))
+                .build());
+        stream.write(createMalformedBatch());
+        stream.read();
+        Thread.sleep(Duration.ofNanos(RequestQueue.MAX_QUEUED_NANOS));
+        released.countDown();
+        started.await();
+
+        try {
+            Request largeCommit =
+                    createCommit(Mutation.newBuilder().setDelete(ONE_MIB).build(), 1);
+            Response refusal =
+                    stub.execute(largeCommit.toBuilder().setRequestId(300).build());
+
+            assertThat(refusal.getRequestId()).isEqualTo(300);
+            assertThat(refusal.getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        } finally {
+            finished.countDown();
+        }
+        waitUntil("the backlog has ended", () -> server.calls.size() == 1_000);
+        assertThat(stub.execute(Request.getDefaultInstance()).hasError()).isFalse();
+        assertThat(server.calls).noneMatch(call -> call.getRequest().hasCommit());
     }
 
     @Test

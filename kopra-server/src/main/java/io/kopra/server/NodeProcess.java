@@ -28,14 +28,10 @@ public final class NodeProcess {
     public static void run(NodeConfig config) throws IOException, InterruptedException {
         LogFormatter.installHandler(config.nodeName());
         configureLibraries();
-        ThreadPinner pinner = new ThreadPinner(config.pinnedCpus());
         NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
         LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());
-        if (!config.pinnedCpus().isEmpty()) {
-            Thread.ofPlatform().name("kopra-pinner").daemon().start(pinner::assignCpusRepeatedly);
-        }
         server.awaitTermination();
     }
 

@@ -162,7 +162,6 @@ record ClusterDirectory(Path root) {
                 .setDialAddresses(state.ports().createDialAddresses(state.topology(), node.site()))
                 .setProcedureJars(
                         state.resources().procedureJars().stream().map(Path::of).toList())
-                .setPinnedCpus(state.choosePinnedCpus(node))
                 .setStorageMemoryBytes(Math.max(storageMemoryBytes, MIN_STORAGE_MEMORY_BYTES))
                 .build()
                 .writeFile(file);

@@ -60,13 +60,6 @@ public final class ClusterOptions {
     public @Nullable Integer nodeMemoryMib;
 
     @Option(
-            names = "--pinned-threads",
-            paramLabel = "N",
-            description = "Gives the N busiest threads of each node, at most 5, a CPU each. Use it for one cluster at a"
-                    + " time. Default: 0.")
-    public @Nullable Integer pinnedThreadCount;
-
-    @Option(
             names = "--procedure-jar",
             paramLabel = "FILE",
             description = "A jar of procedures for every node. Repeatable. Default: none.")

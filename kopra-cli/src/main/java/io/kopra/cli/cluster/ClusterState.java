@@ -2,8 +2,6 @@ package io.kopra.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.kopra.server.CpuAffinity;
-import io.kopra.server.ThreadPinner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +9,7 @@ import java.util.Objects;
 /** All that a later CLI call needs to know of a local cluster; the content of {@code cluster.json}. */
 record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Resources resources) {
     /** What each node runs with. A {@code nodeMemoryMib} of 0 is a share of the machine. */
-    record Resources(int nodeMemoryMib, int pinnedThreadCount, List<String> javaOptions, List<String> procedureJars) {
+    record Resources(int nodeMemoryMib, List<String> javaOptions, List<String> procedureJars) {
         private static final int MIN_NODE_MEMORY_MIB = 384;
 
         Resources withOptions(ClusterOptions options) {
@@ -26,14 +24,7 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
                     : options.procedureJars.stream()
                             .map(jar -> jar.toAbsolutePath().normalize().toString())
                             .toList();
-            int threadCount = Objects.requireNonNullElse(options.pinnedThreadCount, pinnedThreadCount);
-            checkArgument(
-                    threadCount >= 0 && threadCount <= ThreadPinner.MAX_PINNED_THREADS,
-                    "--pinned-threads must be from 0 to %s, but is %s",
-                    ThreadPinner.MAX_PINNED_THREADS,
-                    threadCount);
-            return new Resources(
-                    memoryMib, threadCount, Objects.requireNonNullElse(options.javaOptions, javaOptions), jars);
+            return new Resources(memoryMib, Objects.requireNonNullElse(options.javaOptions, javaOptions), jars);
         }
     }
 
@@ -42,23 +33,14 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
         PortPlan ports = options.basePort == null
                 ? PortPlan.chooseFreePlan(topology)
                 : PortPlan.createFixedPlan(options.basePort, topology);
-        return new ClusterState(topology, ports, Conditions.DEFAULT, new Resources(0, 0, List.of(), List.of()))
+        return new ClusterState(topology, ports, Conditions.DEFAULT, new Resources(0, List.of(), List.of()))
                 .withOptions(options);
     }
 
     ClusterState withOptions(ClusterOptions options) {
         topology.requireCompatibleOptions(options);
         Topology.requireSameValue("--base-port", options.basePort, ports.basePort());
-        Resources newResources = resources.withOptions(options);
-        int pinnedCpuCount =
-                newResources.pinnedThreadCount() * topology.getInitialNodes().size();
-        checkArgument(
-                pinnedCpuCount <= CpuAffinity.listAllowedCpus().size(),
-                "--pinned-threads %s needs %s CPUs, but this process may use %s",
-                newResources.pinnedThreadCount(),
-                pinnedCpuCount,
-                CpuAffinity.listAllowedCpus().size());
-        return new ClusterState(topology, ports, conditions.withOptions(options), newResources);
+        return new ClusterState(topology, ports, conditions.withOptions(options), resources.withOptions(options));
     }
 
     ClusterState withTopology(Topology newTopology) {
@@ -75,14 +57,6 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
 
     String getAddress(LocalNode node) {
         return ports.getAdvertisedAddress(topology, node);
-    }
-
-    /** An added node may get fewer CPUs than the others, or none. */
-    List<Integer> choosePinnedCpus(LocalNode node) {
-        return CpuAffinity.listAllowedCpus().stream()
-                .skip((long) node.slot() * resources.pinnedThreadCount())
-                .limit(resources.pinnedThreadCount())
-                .toList();
     }
 
     NodeJvm computeNodeJvm() {

@@ -14,17 +14,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The configuration of one node process. docs/configuration.md describes its file.
- *
- * @param pinnedCpus the CPUs of the busiest threads; see {@link io.kopra.server.ThreadPinner}
- */
+/** The configuration of one node process. docs/configuration.md describes its file. */
 public record NodeConfig(
         String nodeName,
         NetworkConfig network,
         StorageConfig storage,
         List<Path> procedureJars,
-        List<Integer> pinnedCpus,
         ProtocolConfig protocol) {
 
     /**
@@ -83,7 +78,6 @@ public record NodeConfig(
                 .setDiskReserveBytes(storage.diskReserveBytes())
                 .setUsesDirectIo(storage.usesDirectIo())
                 .setProcedureJars(procedureJars)
-                .setPinnedCpus(pinnedCpus)
                 .setTiming(protocol.timing())
                 .setReadPolicy(protocol.readPolicy())
                 .setIterationInterval(protocol.iterationInterval());
@@ -103,7 +97,6 @@ public record NodeConfig(
         private long diskReserveBytes = StorageSettings.DEFAULT.diskReserveBytes();
         private boolean usesDirectIo = StorageSettings.DEFAULT.usesDirectIo();
         private List<Path> procedureJars = List.of();
-        private List<Integer> pinnedCpus = List.of();
         private Timing timing = Timing.DEFAULT;
         private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;
         private Duration iterationInterval = Duration.ofMillis(1);
@@ -160,11 +153,6 @@ public record NodeConfig(
             return this;
         }
 
-        public Builder setPinnedCpus(List<Integer> pinnedCpus) {
-            this.pinnedCpus = List.copyOf(pinnedCpus);
-            return this;
-        }
-
         public Builder setTiming(Timing timing) {
             this.timing = timing;
             return this;
@@ -186,7 +174,6 @@ public record NodeConfig(
                     new NetworkConfig(address, listenAddress, tls, dialAddresses, metricsAddress, ioThreadCount),
                     new StorageConfig(dataDirectory, storageMemoryBytes, diskReserveBytes, usesDirectIo),
                     procedureJars,
-                    pinnedCpus,
                     new ProtocolConfig(timing, readPolicy, iterationInterval));
         }
     }

@@ -5,18 +5,14 @@ import io.kopra.client.config.TlsFiles;
 import io.kopra.client.config.YamlNode;
 import io.kopra.core.NodeSettings.ReadPolicy;
 import io.kopra.core.NodeSettings.Timing;
-import io.kopra.server.CpuAffinity;
-import io.kopra.server.ThreadPinner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** The YAML form of a {@link NodeConfig}. */
 final class NodeConfigFile {
@@ -43,7 +39,7 @@ final class NodeConfigFile {
                         "disk_reserve_mib",
                         "direct_io",
                         "io_thread_count",
-                        "pinned_cpus",
+                        "pinned_cpus", // Has no effect.
                         "iteration_interval_micros",
                         "read_policy",
                         "timing");
@@ -63,7 +59,6 @@ final class NodeConfigFile {
         findLong(root, "disk_reserve_mib", 0, MAX_MIB).ifPresent(mib -> builder.setDiskReserveBytes(mib << MIB_SHIFT));
         root.findChild("direct_io").map(YamlNode::asBoolean).ifPresent(builder::setUsesDirectIo);
         findLong(root, "io_thread_count", 1, 64).map(Long::intValue).ifPresent(builder::setIoThreadCount);
-        root.findChild("pinned_cpus").map(NodeConfigFile::parsePinnedCpus).ifPresent(builder::setPinnedCpus);
         findLong(root, "iteration_interval_micros", 0, 20_000)
                 .ifPresent(micros -> builder.setIterationInterval(Duration.of(micros, ChronoUnit.MICROS)));
         root.findChild("read_policy").map(NodeConfigFile::parseReadPolicy).ifPresent(builder::setReadPolicy);
@@ -104,7 +99,6 @@ final class NodeConfigFile {
         values.put("disk_reserve_mib", config.storage().diskReserveBytes() >> MIB_SHIFT);
         values.put("direct_io", config.storage().usesDirectIo());
         values.put("io_thread_count", config.network().ioThreadCount());
-        values.put("pinned_cpus", config.pinnedCpus());
         values.put(
                 "iteration_interval_micros",
                 config.protocol().iterationInterval().toNanos() / 1000);
@@ -148,17 +142,6 @@ final class NodeConfigFile {
         Map<String, String> targets = new LinkedHashMap<>();
         node.asMap().forEach((address, target) -> targets.put(target.checkAddress(address), target.asAddress()));
         return targets;
-    }
-
-    private static List<Integer> parsePinnedCpus(YamlNode node) {
-        List<Integer> cpus = node.asList().stream()
-                .map(cpu -> (int) cpu.asLong(0, CpuAffinity.MAX_CPU_COUNT - 1))
-                .toList();
-        if (cpus.size() > ThreadPinner.MAX_PINNED_THREADS || Set.copyOf(cpus).size() < cpus.size()) {
-            throw node.createException(
-                    "expected at most %d different CPUs, found %s".formatted(ThreadPinner.MAX_PINNED_THREADS, cpus));
-        }
-        return cpus;
     }
 
     private static ReadPolicy parseReadPolicy(YamlNode node) {

@@ -49,7 +49,6 @@ class NodeConfigTest {
                 .setDialAddresses(Map.of("b:1", "127.0.0.1:2"))
                 .setMetricsAddress("127.0.0.1:9400")
                 .setIoThreadCount(3)
-                .setPinnedCpus(List.of(4, 2))
                 .setStorageMemoryBytes(32 << 20)
                 .setDiskReserveBytes(0)
                 .setUsesDirectIo(false)
@@ -87,8 +86,6 @@ class NodeConfigTest {
                 "read_policy: fast | read_policy: expected adaptive or quorum",
                 "timing: {lease_duration_millis: 2s} | timing.lease_duration_millis: expected an integer",
                 "timing: {lease: 1} | timing.lease: unknown key",
-                "pinned_cpus: [1, 1] | pinned_cpus: expected at most 5 different CPUs",
-                "pinned_cpus: [0, 1, 2, 3, 4, 5] | pinned_cpus: expected at most 5 different CPUs",
                 "procedure_jars: one.jar | procedure_jars: expected a list"
             })
     void namesTheLineAndKeyOfAnError(String line, String expectedMessage) {

@@ -60,6 +60,13 @@ public final class BenchOptions {
     public @Nullable Integer threadCount;
 
     @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description =
+                    "mail, outage, calendar: clients in each site, each with its own connections and thread. Default: 1.")
+    public int connectionCount = 1;
+
+    @Option(
             names = "--group-prefix",
             paramLabel = "TEXT",
             description = "Prefix of the group ids. Default: a new one for each run.")
@@ -179,6 +186,7 @@ public final class BenchOptions {
         checkRange("--duration", durationSeconds, 0, 1e6);
         checkRange("--warmup", warmupSeconds, 0, 1e6);
         checkRange("--timeout", timeoutSeconds, 1, 3_600);
+        checkRange("--connections", connectionCount, 1, 2_000);
         checkRange("--threads", getThreadCount(workload), 1, 2_000);
         checkRange("--load-concurrency", getLoadConcurrency(workload), 1, 100_000);
         checkRange("--verify-unwritten", verifiedUnwrittenFraction, 0, 1);

@@ -5,20 +5,23 @@ import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.mail.MailClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** One client with default options for each site, by site index. */
+/** Clients with default options, by site index. Mail traffic uses all clients of a site, and everything else the first. */
 public final class Sites implements AutoCloseable {
     private final List<String> names;
     private final List<KopraClient> clients;
     private final List<MailClient> mailClients;
     private final ExecutorService transactionThreads = Executors.newVirtualThreadPerTaskExecutor();
 
-    public Sites(ClientConfig config, List<String> names, Duration timeout) {
+    public Sites(ClientConfig config, List<String> names, Duration timeout, int clientsPerSite) {
         this.names = names;
-        this.clients = names.stream()
+        this.clients = Collections.nCopies(clientsPerSite, names).stream()
+                .flatMap(List::stream)
                 .map(name -> new KopraClient(config.withSite(name)))
                 .toList();
         this.mailClients = clients.stream()
@@ -43,7 +46,8 @@ public final class Sites implements AutoCloseable {
     }
 
     MailClient getMailClient(int site) {
-        return mailClients.get(site);
+        return mailClients.get(
+                site + getCount() * ThreadLocalRandom.current().nextInt(mailClients.size() / getCount()));
     }
 
     /** Returns the threads on which optimistic transactions run. */

@@ -11,6 +11,7 @@ import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
@@ -29,6 +30,7 @@ public record NodeContext(
         Messenger messenger,
         BatchWriter batches,
         ReplicaCache replicas,
+        ShardTerms terms,
         int incarnation) {
     public int getSite() {
         return topology.getSite();
@@ -76,9 +78,10 @@ public record NodeContext(
                 replica.getCommitPosition(), getShardOffset(replica), replica.getState());
     }
 
-    public Ballot createBallot(int round) {
+    public Ballot createBallot(int round, int term) {
         return Ballot.newBuilder()
                 .setRound(round)
+                .setTerm(term)
                 .setSite(getSite())
                 .setMemberId(topology.getMemberId())
                 .setIncarnation(incarnation)
@@ -95,6 +98,7 @@ public record NodeContext(
         return isOwnBallot(replica.getPromisedBallot())
                 && Ballots.isSame(replica.getPromisedBallot(), replica.getAcceptedBallot())
                 && replica.hasRows()
+                && !terms.isFenced(replica.getShard(), replica.getPromisedBallot())
                 && findVoters(replica) != null;
     }
 

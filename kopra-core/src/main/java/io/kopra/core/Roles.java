@@ -14,6 +14,7 @@ import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.coordinator.PeerRecords;
+import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.LeaderChoice;
@@ -67,6 +68,7 @@ final class Roles {
     final OutboxDispatcher outboxes;
 
     private final ClusterClocks clocks;
+    private final Takeovers takeovers;
     private final Retention retention;
     private final Learner learner;
     private final Acceptor acceptor;
@@ -98,6 +100,7 @@ final class Roles {
         grantor = new LeaseGrantor(context, clocks, changeLog, peerRecords, maxLeaseNanos);
         backlog = new BacklogReader(context, peerRecords);
         leases = new LeaseHolder(context, clocks, peerRecords, backlog);
+        takeovers = new Takeovers(context, leases, grantor);
 
         retention = new Retention(context);
         RepairPacer pacer = new RepairPacer(context.getIntervals());
@@ -120,7 +123,7 @@ final class Roles {
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
         forwarder = new Forwarder(context, clocks);
         currentReads = new CurrentReads(context, leases, replicator, repairer);
-        placementPolicy = new PlacementPolicy(context);
+        placementPolicy = new PlacementPolicy(context, leases);
         promotion = new ReaderPromotion(context, leaderChoice, placementPolicy, this::submitCall);
         backgroundRepair = new BackgroundRepair(
                 context,
@@ -241,6 +244,7 @@ final class Roles {
         grantor.expireGrants();
         if (hasSentHeartbeats) {
             clocks.sendProbes();
+            takeovers.updateTakeovers();
             leases.requestLeases();
         }
         forwarder.expireForwards();

@@ -25,6 +25,7 @@ import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.wire.FieldReader;
@@ -65,7 +66,8 @@ final class RunningNode implements Membership.Host {
         FailureDetector detector = new FailureDetector(
                 runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
         ReplicaCache replicas = new ReplicaCache(runtime, topology, batches, recovered);
-        context = new NodeContext(runtime, topology, detector, messenger, batches, replicas, incarnation);
+        ShardTerms terms = new ShardTerms(topology, batches, recovered.terms());
+        context = new NodeContext(runtime, topology, detector, messenger, batches, replicas, terms, incarnation);
         clocks = new ClusterClocks(runtime, topology, messenger, incarnation);
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
         // The first incarnation of a member has granted nothing, unless its disk has lost an earlier one.

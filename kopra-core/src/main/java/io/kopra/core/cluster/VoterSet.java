@@ -108,6 +108,16 @@ public final class VoterSet {
         return micros == 0 ? Integer.MAX_VALUE : micros;
     }
 
+    /** Like {@link #findNearestSite}, and returns -1 unless the round trip to every candidate has been measured. */
+    public int findMeasuredNearestSite(int fromSite, int candidates) {
+        for (int site = 0; site < peers.length; site++) {
+            if (SiteSets.contains(candidates, site) && getRoundTripMicros(fromSite, site) == Integer.MAX_VALUE) {
+                return -1;
+            }
+        }
+        return findNearestSite(fromSite, candidates);
+    }
+
     /** Returns the site among {@code candidates} that is nearest to {@code fromSite}, or -1 if there is none. */
     public int findNearestSite(int fromSite, int candidates) {
         int nearest = -1;

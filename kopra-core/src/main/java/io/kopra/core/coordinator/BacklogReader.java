@@ -39,6 +39,7 @@ public final class BacklogReader {
         final ArrayDeque<Page> pages = new ArrayDeque<>();
         final ArrayDeque<WaitingChange> changes = new ArrayDeque<>();
         long receivedCursor;
+        long processedCursor;
         long lastSequence;
         long remainingCount;
         long nextRequestNanos;
@@ -46,6 +47,7 @@ public final class BacklogReader {
         Source(int memberId, long receivedCursor) {
             this.memberId = memberId;
             this.receivedCursor = receivedCursor;
+            processedCursor = receivedCursor;
         }
     }
 
@@ -138,8 +140,14 @@ public final class BacklogReader {
 
     private void advanceCursor(Source source) {
         while (!source.pages.isEmpty() && source.pages.element().unmarkedCount == 0) {
-            peerRecords.advanceBacklogCursor(source.memberId, source.pages.remove().cursor);
+            source.processedCursor = source.pages.remove().cursor;
+            peerRecords.advanceBacklogCursor(source.memberId, source.processedCursor);
         }
+    }
+
+    /** Returns whether the marks cover the peer's backlog through {@code sequence}. */
+    boolean hasProcessedBacklog(Peer peer, long sequence) {
+        return getSource(peer).processedCursor >= sequence;
     }
 
     /** Returns about how many changes have yet to be processed, and 0 only if no unsuspected peer has announced one. */

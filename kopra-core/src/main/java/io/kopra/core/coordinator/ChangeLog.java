@@ -83,14 +83,19 @@ public final class ChangeLog {
 
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
     public void addAccept(Replica replica, Mark accept, boolean hasEntries, RecipientSites recipients) {
-        int delegatedSites = findDelegatedSites(replica, accept, hasEntries) & ~recipients.readerSites();
+        int delegatedSites = findDelegatedSites(replica, accept, hasEntries)
+                & ~recipients.readerSites()
+                & ~recipients.successorSites();
         replica.getActivity().acceptTicket = appendAccept(new RecentAccept(
                 context.batches().getSyncedSequence(),
                 context.getNowNanos(),
                 replica.getGroupId(),
                 replica.getShard(),
                 accept,
-                new RecipientSites(recipients.readerSites(), recipients.skippedSites() | delegatedSites),
+                new RecipientSites(
+                        recipients.readerSites(),
+                        recipients.successorSites(),
+                        recipients.skippedSites() | delegatedSites),
                 replica.getActivity()));
     }
 
@@ -221,7 +226,7 @@ public final class ChangeLog {
     }
 
     /** Returns the recent accepts after {@code cursor} that the peer needs before it may use a new grant. */
-    Collection<ListedChange> listRecentChanges(Peer peer, int peerIncarnation, long cursor) {
+    Collection<ListedChange> listRecentChanges(Peer peer, int peerIncarnation, int substitutedSites, long cursor) {
         Map<String, ListedChange> changes = new LinkedHashMap<>();
         for (RecentAccept accept : recentAccepts.reversed()) {
             if (accept.sequence() <= cursor) {
@@ -230,7 +235,7 @@ public final class ChangeLog {
             Ballot ballot = accept.accept().getBallot();
             boolean isProposer =
                     ballot.getMemberId() == peer.getMemberId() && ballot.getIncarnation() == peerIncarnation;
-            if (SiteSets.contains(accept.recipients().readerSites(), peer.getSite())
+            if (accept.recipients().isLocalReader(peer.getSite(), substitutedSites)
                     && !isProposer
                     && isMissedBy(peer, accept)) {
                 changes.putIfAbsent(accept.groupId(), accept.toListedChange());

@@ -14,6 +14,7 @@ import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.SiteSets;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -21,13 +22,18 @@ import java.util.Map;
 public final class LeaseGrantor {
     private static final class Holder {
         final ConfirmedCountdown grant;
+        /** The grants as a substitute, and the sites that those that have not ended may be for. */
+        final ConfirmedCountdown substituteGrant;
+
+        int substitutedSites;
         long lastGrantingReplyId;
         long cursor;
         long backlogCursor;
         boolean isReadingStore;
 
-        Holder(ConfirmedCountdown grant) {
-            this.grant = grant;
+        Holder(ClusterClocks clocks) {
+            grant = clocks.createCountdown();
+            substituteGrant = clocks.createCountdown();
         }
     }
 
@@ -64,6 +70,11 @@ public final class LeaseGrantor {
     }
 
     public void handleRequest(Peer peer, int peerIncarnation, LeaseRequest request) {
+        if (context.terms().mergeTerms(request.getTerms())) {
+            // The peer waits for a grant that reports its new term, which must be durable first.
+            context.batches().runAfterSync(() -> handleRequest(peer, peerIncarnation, request));
+            return;
+        }
         Holder holder = getHolder(peer.getMemberId());
         holder.cursor = request.getCursor();
         holder.backlogCursor = request.getDurableBacklogCursor();
@@ -101,11 +112,12 @@ public final class LeaseGrantor {
     private void finishReply(Peer peer, LeaseRequest request, LeaseReply.Builder reply) {
         Holder holder = getHolder(peer.getMemberId());
         reply.getChangesBuilder()
-                .addAllChanges(
-                        changeLog.listRecentChanges(peer, reply.getHolderIncarnation(), request.getReaderCursor()));
+                .addAllChanges(changeLog.listRecentChanges(
+                        peer, reply.getHolderIncarnation(), request.getSubstitutedSites(), request.getReaderCursor()));
         reply.setReplyId(++lastReplyId)
                 .setCursor(changeLog.getSettledSequence())
-                .setReaderCursor(changeLog.getLastSequence());
+                .setReaderCursor(changeLog.getLastSequence())
+                .setSubstitutedSites(request.getSubstitutedSites());
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
@@ -116,12 +128,17 @@ public final class LeaseGrantor {
                     .setHasFencedEarlierIncarnations(true)
                     .setShardMapVersion(context.topology().getShardMap().getVersion());
             holder.grant.restartCountdown(grantNanos);
+            if (request.getSubstitutedSites() != 0) {
+                holder.substitutedSites |= request.getSubstitutedSites();
+                holder.substituteGrant.restartCountdown(grantNanos);
+            }
         }
         sendReply(peer, reply);
     }
 
     private void sendReply(Peer peer, LeaseReply.Builder reply) {
-        reply.setBacklogSequence(changeLog.getBacklogLists().getLastSequence(peer.getMemberId()));
+        reply.setBacklogSequence(changeLog.getBacklogLists().getLastSequence(peer.getMemberId()))
+                .setTerms(context.terms().getDurableTable());
         NodeMessage message = NodeMessage.newBuilder().setLeaseReply(reply).build();
         context.runtime()
                 .events()
@@ -166,10 +183,36 @@ public final class LeaseGrantor {
         return leftNanos;
     }
 
+    /** Returns the successors among {@code recipients} that may hold a grant of this node as substitutes for a reader. */
+    public int findSubstituteSites(VoterSet voters, RecipientSites recipients) {
+        int substituteSites = 0;
+        for (int sites = recipients.successorSites(); sites != 0; sites &= sites - 1) {
+            int site = Integer.numberOfTrailingZeros(sites);
+            substituteSites |=
+                    (findSubstitutedSites(voters, site) & recipients.readerSites()) != 0 ? SiteSets.of(site) : 0;
+        }
+        return substituteSites;
+    }
+
+    /** The grants of an earlier incarnation, and those to a former member, may have been for any site. */
+    private int findSubstitutedSites(VoterSet voters, int site) {
+        if (earlierGrants.measureLeftNanos() > 0
+                || (!formerGrants.isEmpty()
+                        && formerGrants.values().stream().anyMatch(grant -> grant.site() == site))) {
+            return SiteSets.ALL;
+        }
+        return voters.isVoting(site) ? getHolder(voters.getMemberId(site)).substitutedSites : 0;
+    }
+
     /** Records which grants a majority's clocks have seen end. Called once per tick. */
     public void expireGrants() {
         earlierGrants.measureLeftNanos();
-        holders.values().forEach(holder -> holder.grant.measureLeftNanos());
+        for (Holder holder : holders.values()) {
+            holder.grant.measureLeftNanos();
+            if (holder.substituteGrant.measureLeftNanos() == 0) {
+                holder.substitutedSites = 0;
+            }
+        }
         formerGrants.values().removeIf(grant -> grant.countdown().measureLeftNanos() == 0);
     }
 
@@ -206,7 +249,7 @@ public final class LeaseGrantor {
         return voters.selectSites(peer -> !peer.isSuspected() && !hasUnreadLists(peer));
     }
 
-    private boolean hasUnreadLists(Peer peer) {
+    boolean hasUnreadLists(Peer peer) {
         Holder holder = getHolder(peer.getMemberId());
         return holder.cursor < changeLog.getReaderLists().getLastSequence(peer.getMemberId())
                 || holder.backlogCursor < changeLog.getBacklogLists().getLastSequence(peer.getMemberId());
@@ -215,7 +258,7 @@ public final class LeaseGrantor {
     private Holder getHolder(int memberId) {
         Holder holder = holders.get(memberId);
         if (holder == null) {
-            holder = new Holder(clocks.createCountdown());
+            holder = new Holder(clocks);
             holders.put(memberId, holder);
         }
         return holder;

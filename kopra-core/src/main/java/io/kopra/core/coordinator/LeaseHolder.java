@@ -5,6 +5,7 @@ import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LeaseReply;
@@ -12,6 +13,11 @@ import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.PeerRecord;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.TermTable;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.SiteSets;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /** Requests a lease from each peer, and turns the peer's change list into marks before it uses the grant. */
 public final class LeaseHolder {
@@ -32,6 +39,9 @@ public final class LeaseHolder {
     private static final class Grantor {
         long cursor;
         long readerCursor;
+        /** The substituted sites whose groups {@link #readerCursor} covers. */
+        int listedSites;
+
         long lastReplyId;
         /** The lease time at which the request for the current grant left. */
         long requestedNanos;
@@ -42,6 +52,9 @@ public final class LeaseHolder {
         long usableUntilNanos;
         long shardMapVersion;
         boolean hasFencedEarlierIncarnations;
+        TermTable terms = TermTable.getDefaultInstance();
+        int substitutedSites;
+        long backlogSequence;
         long nextRequestNanos;
         /** The changes of the current reply whose groups are still being loaded, plus one while it is being read. */
         int unprocessedCount;
@@ -58,6 +71,8 @@ public final class LeaseHolder {
             Comparator.comparing((UnfinishedList list) -> list.reply().getHasMore())
                     .thenComparingInt(UnfinishedList::roundTripMicros));
 
+    private int substitutedSites;
+
     public LeaseHolder(NodeContext context, ClusterClocks clocks, PeerRecords peerRecords, BacklogReader backlog) {
         this.context = context;
         this.clocks = clocks;
@@ -68,13 +83,17 @@ public final class LeaseHolder {
     /**
      * Returns whether grants from a majority of {@code voters}, this node included, were valid when a request was sent, by
      * this node's clock and by the sender's. The replica then knows of every commit that was acknowledged before that.
+     * That requires this site to be a reader in {@code placement}, or its successor with grants as a reader's substitute.
      */
-    public boolean coversRequest(VoterSet voters, ClockEvidence evidence) {
+    public boolean coversRequest(VoterSet voters, Placement placement, ClockEvidence evidence) {
+        if (!isReaderOrSuccessor(placement)) {
+            return false;
+        }
         int grantCount = 0;
         for (int site = 0; site < voters.getSiteCount(); site++) {
             Peer peer = voters.findPeer(site);
             if (voters.isVoting(site)
-                    && (peer == null || coversRequest(peer, voters.getEpoch(), evidence))
+                    && (peer == null || coversRequest(peer, voters.getEpoch(), placement, evidence))
                     && ++grantCount == voters.getMajority()) {
                 return true;
             }
@@ -82,13 +101,14 @@ public final class LeaseHolder {
         return false;
     }
 
-    private boolean coversRequest(Peer peer, long epoch, ClockEvidence evidence) {
+    private boolean coversRequest(Peer peer, long epoch, Placement placement, ClockEvidence evidence) {
         Grantor grantor = getGrantor(peer);
         // An anchor that arrived after the lease request may have arrived after a pause that this node's clock missed.
         if (evidence.getReceivedNanos() == 0
                 || evidence.getReceivedNanos() >= grantor.usableUntilNanos
                 || evidence.getAnchorNanos() >= grantor.requestedNanos
-                || grantor.shardMapVersion < epoch) {
+                || grantor.shardMapVersion < epoch
+                || !hasListedChanges(peer, grantor, placement)) {
             return false;
         }
         long excessNanos = evidence.getAnchorAgeNanos() - (grantor.usableUntilNanos - grantor.requestedNanos);
@@ -102,21 +122,54 @@ public final class LeaseHolder {
 
     /** Returns whether a majority of {@code voters} grants, by this node's clock alone. No read may rely on that. */
     public boolean hasMajorityGrant(VoterSet voters) {
-        return hasMajorityGrant(voters, false);
+        return hasMajorityGrant(voters, _ -> true);
     }
 
-    /** Like {@link #hasMajorityGrant}, and counts only grantors that refuse this node's earlier incarnations. */
-    public boolean hasFencingMajorityGrant(VoterSet voters) {
-        return hasMajorityGrant(voters, true);
+    /**
+     * Like {@link #hasMajorityGrant}, and counts only the grantors that refuse this node's earlier incarnations and the
+     * terms below that of {@code ballot}, and have listed all that they accepted from those for the replica's group.
+     */
+    public boolean hasFencingMajorityGrant(VoterSet voters, Replica replica, Ballot ballot) {
+        Placement placement = replica.getState().getPlacement();
+        Predicate<TermTable> hasTerm = table ->
+                ShardTerms.findTerm(table, replica.getShard(), Ballots.getOriginSite(ballot)) >= ballot.getTerm();
+        return isReaderOrSuccessor(placement)
+                && hasTerm.test(context.terms().getDurableTable())
+                && hasMajorityGrant(voters, peer -> {
+                    Grantor grantor = getGrantor(peer);
+                    return grantor.hasFencedEarlierIncarnations
+                            && hasTerm.test(grantor.terms)
+                            && hasListedChanges(peer, grantor, placement);
+                });
     }
 
-    private boolean hasMajorityGrant(VoterSet voters, boolean requiresFence) {
+    private boolean isReaderOrSuccessor(Placement placement) {
+        return SiteSets.contains(placement.getReaderSites() | placement.getSuccessorSites(), context.getSite());
+    }
+
+    /** Returns whether the marks cover what the peer accepted before its grant, in a group that this site reads or succeeds in. */
+    private boolean hasListedChanges(Peer peer, Grantor grantor, Placement placement) {
+        return SiteSets.contains(placement.getReaderSites(), context.getSite())
+                || ((placement.getReaderSites() & grantor.substitutedSites) != 0
+                        && backlog.hasProcessedBacklog(peer, grantor.backlogSequence));
+    }
+
+    /** Returns the sites as whose substitute this node requests its leases. */
+    public int getSubstitutedSites() {
+        return substitutedSites;
+    }
+
+    void setSubstitutedSites(int sites) {
+        substitutedSites = sites;
+    }
+
+    private boolean hasMajorityGrant(VoterSet voters, Predicate<Peer> filter) {
         long nowNanos = clocks.getLeaseNanos();
         int grantingSites = voters.selectSites(peer -> {
             Grantor grantor = getGrantor(peer);
             return nowNanos < grantor.usableUntilNanos
                     && grantor.shardMapVersion >= voters.getEpoch()
-                    && (grantor.hasFencedEarlierIncarnations || !requiresFence);
+                    && filter.test(peer);
         });
         return SiteSets.countSites(grantingSites) >= voters.getMajority();
     }
@@ -156,7 +209,9 @@ public final class LeaseHolder {
                 .setDurableCursor(durable.getCursor())
                 .setDurableBacklogCursor(durable.getBacklogCursor())
                 .setCursor(grantor.cursor)
-                .setReaderCursor(grantor.readerCursor)
+                .setReaderCursor((substitutedSites & ~grantor.listedSites) == 0 ? grantor.readerCursor : 0)
+                .setSubstitutedSites(substitutedSites)
+                .setTerms(context.terms().getTable())
                 .setAcknowledgedReplyId(grantor.lastReplyId);
         context.messenger()
                 .sendToMember(
@@ -170,6 +225,7 @@ public final class LeaseHolder {
         if (reply.getHolderIncarnation() != context.incarnation() || grantor.unprocessedCount > 0) {
             return;
         }
+        context.terms().mergeTerms(reply.getTerms());
         grantor.lastReplyId = Math.max(grantor.lastReplyId, reply.getReplyId());
         backlog.recordBacklog(peer, reply.getBacklogSequence());
         grantor.pendingGrantedPeerNanos = clocks.convertToPeerTime(frame, reply.getGrantedNanos());
@@ -231,7 +287,10 @@ public final class LeaseHolder {
             return;
         }
         grantor.cursor = Math.max(grantor.cursor, reply.getCursor());
-        grantor.readerCursor = Math.max(grantor.readerCursor, reply.getReaderCursor());
+        if (reply.getReaderCursor() >= grantor.readerCursor) {
+            grantor.readerCursor = reply.getReaderCursor();
+            grantor.listedSites = reply.getSubstitutedSites();
+        }
         grantor.nextRequestNanos = 0;
         peerRecords.advanceCursor(peer.getMemberId(), grantor.cursor);
         long usableUntilNanos =
@@ -242,6 +301,9 @@ public final class LeaseHolder {
             grantor.usableUntilNanos = usableUntilNanos;
             grantor.shardMapVersion = reply.getShardMapVersion();
             grantor.hasFencedEarlierIncarnations = reply.getHasFencedEarlierIncarnations();
+            grantor.terms = reply.getTerms();
+            grantor.substitutedSites = reply.getSubstitutedSites();
+            grantor.backlogSequence = reply.getBacklogSequence();
         }
         if (reply.getHasMore()) {
             requestLease(peer);

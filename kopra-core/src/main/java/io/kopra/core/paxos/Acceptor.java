@@ -26,6 +26,7 @@ import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.Settled;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The voter's side of the protocol: promises, accepts and commit notices. Every vote is sent after its sync. */
 public final class Acceptor {
@@ -71,6 +72,12 @@ public final class Acceptor {
         skipStableEntries(replica, accept);
         // Within a ballot the log only grows. A new ballot replaces everything that is not committed.
         boolean isSameBallot = Ballots.isSame(ballot, replica.getAcceptedBallot());
+        if (isSameBallot
+                && replica.hasTail()
+                && accept.firstPosition() + accept.entries().size() <= replica.getLastPosition()) {
+            // A later Accept has overtaken this one, whose readers and successors may not be those of the whole tail.
+            return;
+        }
         long nextPosition = (isSameBallot ? replica.getLastPosition() : replica.getCommitPosition()) + 1;
         boolean lacksSpace = context.isDiskFull() && !accept.usesDiskReserve();
         if (accept.firstPosition() > nextPosition || lacksSpace) {
@@ -89,7 +96,7 @@ public final class Acceptor {
                 ballot,
                 nextPosition,
                 newEntries,
-                new RecipientSites(accept.readerSites(), accept.skippedSites()));
+                new RecipientSites(accept.readerSites(), accept.successorSites(), accept.skippedSites()));
         if (retention.logProgress(replica, accept.commitPosition(), accept.stablePosition())) {
             retention.reportApplied(replica, ballot.getSite());
         }
@@ -129,7 +136,7 @@ public final class Acceptor {
         boolean hasEntries = !entries.isEmpty();
         context.batches().runAfterSync(() -> {
             changeLog.addAccept(replica, logEnd, hasEntries, recipients);
-            sendAccepted(replica, logEnd, false, recipients.readerSites());
+            sendAccepted(replica, logEnd, recipients);
         });
     }
 
@@ -137,23 +144,26 @@ public final class Acceptor {
         Mark missed = Ballots.createMark(
                 accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
         context.replicas().logMarkIfBehind(replica, missed);
-        if (SiteSets.contains(accept.readerSites(), context.getSite())) {
+        if (SiteSets.contains(accept.readerSites() | accept.successorSites(), context.getSite())) {
             replica.addPin();
             context.batches().runAfterSync(() -> {
                 replica.removePin();
-                sendAccepted(replica, missed, true, 0);
+                sendAccepted(replica, missed, null);
             });
         }
     }
 
-    private void sendAccepted(Replica replica, Mark logEnd, boolean isMark, int readerSites) {
+    /** Sends a vote, or the receipt for a mark if {@code recipients} is null. */
+    private void sendAccepted(Replica replica, Mark logEnd, @Nullable RecipientSites recipients) {
         VoterSet voters = context.findVoters(replica);
         if (voters == null) {
             return;
         }
         int leaderSite = logEnd.getBallot().getSite();
+        int substituteSites = recipients == null ? 0 : grantor.findSubstituteSites(voters, recipients);
         Activity activity = replica.getActivity();
-        List<Integer> grantLeftMicros = SiteSets.remove(readerSites, leaderSite) == 0
+        int otherReaderSites = recipients == null ? 0 : SiteSets.remove(recipients.readerSites(), leaderSite);
+        List<Integer> grantLeftMicros = (otherReaderSites | substituteSites) == 0
                 ? List.of()
                 : IntStream.range(0, voters.getSiteCount())
                         .mapToObj(site -> (int) Math.ceilDiv(grantor.getGrantLeftNanos(voters, site), 1000))
@@ -162,8 +172,9 @@ public final class Acceptor {
                 replica.getGroupId(),
                 logEnd.getBallot(),
                 logEnd.getPosition(),
-                isMark,
+                recipients == null,
                 activity.hasServedRead,
+                substituteSites,
                 grantLeftMicros);
         activity.hasServedRead = false;
         context.messenger().sendToSites(voters, SiteSets.of(leaderSite), Lane.LIVE, accepted);
@@ -198,6 +209,7 @@ public final class Acceptor {
                             .setRejected(replica.getPromisedBallot())
                             .build());
         }
-        return isSuperseded;
+        // The owner of a fenced ballot learns of the term from its next lease request or reply.
+        return isSuperseded || context.terms().isFenced(replica.getShard(), ballot);
     }
 }

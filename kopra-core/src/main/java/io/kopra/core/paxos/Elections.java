@@ -54,14 +54,16 @@ public final class Elections {
         }
         backoff.recordElection(replica);
         VoterSet voters = context.getVoters(replica);
-        int round = replica.getPromisedBallot().getRound();
-        if (canResumeRound(replica, voters)) {
+        Ballot resumingBallot = findResumingBallot(replica, voters);
+        if (resumingBallot != null) {
             context.countEvent(EventCounts.Event.RESUMED_ROUNDS);
-            context.replicas().logPromiseIfHigher(replica, context.createBallot(round));
+            context.replicas().logPromiseIfHigher(replica, resumingBallot);
             replicator.startLeading(replica, voters, List.of(), expectsWrite);
             return;
         }
-        Ballot ballot = context.createBallot(round + 1);
+        int site = context.getSite();
+        int term = Ballots.computeSiteTerm(site, site, context.terms().getTerm(replica.getShard(), site));
+        Ballot ballot = context.createBallot(replica.getPromisedBallot().getRound() + 1, term);
         Election election = new Election(ballot, voters.getEpoch(), expectsWrite);
         context.countEvent(EventCounts.Event.ELECTIONS);
         context.replicas().logPromiseIfHigher(replica, ballot);
@@ -70,19 +72,27 @@ public final class Elections {
     }
 
     /**
-     * Returns whether this node led the group before its restart, and may lead it again with no {@code Prepare}
-     * (journal/first-write.md). In the same round, only this member's incarnations lie between the two ballots. Each
-     * grantor refuses those, and has listed what it accepted from them for the groups that this site reads. So with a
+     * Returns a ballot in which this node may lead with no {@code Prepare}, if there is one: that of the accepted ballot's
+     * round and origin, with this site's current term (journal/takeover.md). Only lower terms and this member's earlier
+     * incarnations lie between the two. Each grantor refuses those, and has listed what it accepted from them. So with a
      * majority of grants and no mark, no lower ballot has chosen or can choose a position beyond this replica's log.
      */
-    private boolean canResumeRound(Replica replica, VoterSet voters) {
-        Ballot promised = replica.getPromisedBallot();
-        return promised.getMemberId() == context.topology().getMemberId()
-                && Ballots.isSame(promised, replica.getAcceptedBallot())
-                && !replica.hasTail()
-                && replica.getMark() == null
-                && SiteSets.contains(replica.getState().getPlacement().getReaderSites(), context.getSite())
-                && leases.hasFencingMajorityGrant(voters);
+    private @Nullable Ballot findResumingBallot(Replica replica, VoterSet voters) {
+        Ballot accepted = replica.getAcceptedBallot();
+        int originSite = Ballots.getOriginSite(accepted);
+        int term = context.terms().getTerm(replica.getShard(), originSite);
+        if (replica.hasTail()
+                || replica.getMark() != null
+                || accepted.getRound() == 0
+                || context.terms().getHolderSite(replica.getShard(), originSite) != context.getSite()
+                || (term == 0 && accepted.getMemberId() != context.topology().getMemberId())) {
+            return null;
+        }
+        Ballot ballot = context.createBallot(accepted.getRound(), term);
+        return Ballots.isHigher(ballot, replica.getPromisedBallot())
+                        && leases.hasFencingMajorityGrant(voters, replica, ballot)
+                ? ballot
+                : null;
     }
 
     /** Returns whether this node is in an election, or waits before it may start another. */
@@ -105,6 +115,7 @@ public final class Elections {
                 || voters.getEpoch() != election.epoch
                 || !voters.hasLiveMajority()
                 || !replica.hasRows()
+                || context.terms().isFenced(replica.getShard(), election.ballot)
                 || !Ballots.isSame(election.ballot, replica.getPromisedBallot())) {
             finishElection(replica);
             return null;

@@ -5,6 +5,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.SiteSets;
@@ -28,9 +29,10 @@ public final class LeaderChoice {
                 && placement.getHomeSite() == context.getSite()
                 && Placements.isRowSite(getLeadingPlacement(replica), context.getSite())
                 && replica.hasRows()
-                && replica.getMark() == null
+                && (replica.getMark() == null || canCatchUpInElection(replica))
                 && !context.isDiskFull()
                 && context.detector().isStable()
+                && context.terms().getHolderSite(replica.getShard(), context.getSite()) == context.getSite()
                 && leases.hasMajorityGrant(voters);
     }
 
@@ -51,9 +53,9 @@ public final class LeaderChoice {
         if (!context.detector().isHealthy()) {
             candidates = preferSites(candidates, ~SiteSets.of(ownSite));
         }
-        Ballot promised = replica.getPromisedBallot();
-        if (promised.getRound() > 0 && SiteSets.contains(candidates, promised.getSite())) {
-            return promised.getSite();
+        int ballotSite = findBallotSite(replica);
+        if (replica.getPromisedBallot().getRound() > 0 && SiteSets.contains(candidates, ballotSite)) {
+            return ballotSite;
         }
         // While the full sites change, the preferred ones may have no rows yet. A write that this site passed on could
         // not return, and would elect a demoted site while other writes elect this one (journal/contention.md).
@@ -75,6 +77,29 @@ public final class LeaderChoice {
         return site != context.getSite() && promised.getRound() > 0 && SiteSets.contains(otherSites, promised.getSite())
                 ? promised.getSite()
                 : site;
+    }
+
+    /** Returns the owner of the highest known ballot, or the holder of a term that has fenced it, unless that is behind. */
+    private int findBallotSite(Replica replica) {
+        int holderSite = findFencingSite(replica);
+        return holderSite == NO_SITE || (holderSite == context.getSite() && replica.getMark() != null)
+                ? replica.getPromisedBallot().getSite()
+                : holderSite;
+    }
+
+    /** Returns the holder of the term that has fenced the replica's highest known ballot, or {@link #NO_SITE}. */
+    private int findFencingSite(Replica replica) {
+        Ballot promised = replica.getPromisedBallot();
+        return context.terms().isFenced(replica.getShard(), promised)
+                ? context.terms().getHolderSite(replica.getShard(), Ballots.getOriginSite(promised))
+                : NO_SITE;
+    }
+
+    /** After a hand-back, any leader of a marked group needs an election, whose replies carry a few entries along. */
+    private boolean canCatchUpInElection(Replica replica) {
+        return findFencingSite(replica) == context.getSite()
+                && replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition()
+                        <= Placements.MAX_LISTED_ENTRIES;
     }
 
     /** A placement in the tail may never commit, and may name only sites that have no rows yet. */

@@ -11,6 +11,7 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.Placements;
 import io.kopra.core.replica.Replica;
@@ -93,9 +94,8 @@ public final class Replicator {
     /** Starts to lead in the promised ballot, by proposing {@code adoptedTail} after the commit position. */
     void startLeading(Replica replica, VoterSet voters, List<Entry> adoptedTail, boolean expectsWrite) {
         long firstPosition = replica.getCommitPosition() + 1;
-        int readerSites = computeReaderSites(replica.getState(), adoptedTail);
-        acceptor.acceptEntries(
-                replica, replica.getPromisedBallot(), firstPosition, adoptedTail, new RecipientSites(readerSites, 0));
+        RecipientSites recipients = computeRecipients(replica, replica.getCommitPosition(), adoptedTail, 0);
+        acceptor.acceptEntries(replica, replica.getPromisedBallot(), firstPosition, adoptedTail, recipients);
         Replication replication = startReplication(replica, voters, VoteTally.NO_POSITION);
         // With no tail to commit, the first write announces the ballot. If there is none, the retry does.
         if (!adoptedTail.isEmpty() || !expectsWrite) {
@@ -125,13 +125,9 @@ public final class Replicator {
             replication.timedNanos = replication.progressNanos;
             replication.timedPosition = lacksLongLog ? 0 : firstPosition;
         }
-        int readerSites = computeReaderSites(replica) | computeReaderSites(replica.getState(), entries);
-        acceptor.acceptEntries(
-                replica,
-                replication.ballot,
-                firstPosition,
-                entries,
-                new RecipientSites(readerSites, replication.skippedSites));
+        RecipientSites recipients =
+                computeRecipients(replica, replica.getLastPosition(), entries, replication.skippedSites);
+        acceptor.acceptEntries(replica, replication.ballot, firstPosition, entries, recipients);
         replication.tailBytes += countBytes(entries);
         int pushedSites = lacksLongLog ? 0 : laggingSites;
         sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites & ~pushedSites, firstPosition);
@@ -272,6 +268,7 @@ public final class Replicator {
     }
 
     private Accept createAccept(Replica replica, long firstPosition, int skippedSites) {
+        RecipientSites recipients = computeRecipients(replica, replica.getLastPosition(), List.of(), skippedSites);
         boolean permitsSkip = skippedSites == 0
                 && firstPosition == replica.getStablePosition() + 1
                 && firstPosition == replica.getCommitPosition() + 1;
@@ -282,26 +279,26 @@ public final class Replicator {
                 replica.copyEntriesFrom(firstPosition),
                 replica.getCommitPosition(),
                 replica.getStablePosition(),
-                computeReaderSites(replica),
+                recipients.readerSites(),
+                recipients.successorSites(),
                 skippedSites,
                 !context.getVoters(replica).hasWritableMajority(context.isDiskFull()),
                 permitsSkip ? replica.getState() : null);
     }
 
-    private static int computeReaderSites(Replica replica) {
-        int sites = 0;
-        for (long position = replica.getCommitPosition(); position <= replica.getLastPosition(); position++) {
-            sites |= replica.getStateAt(position).getPlacement().getReaderSites();
+    /** Collects the readers and successors from the commit position through {@code lastPosition}, and of {@code entries}. */
+    private static RecipientSites computeRecipients(
+            Replica replica, long lastPosition, List<Entry> entries, int skippedSites) {
+        int readerSites = 0;
+        int successorSites = 0;
+        for (long position = replica.getCommitPosition(); position <= lastPosition + entries.size(); position++) {
+            GroupState state = position <= lastPosition
+                    ? replica.getStateAt(position)
+                    : entries.get((int) (position - lastPosition - 1)).getState();
+            readerSites |= state.getPlacement().getReaderSites();
+            successorSites |= state.getPlacement().getSuccessorSites();
         }
-        return sites;
-    }
-
-    private static int computeReaderSites(GroupState state, List<Entry> entries) {
-        int sites = state.getPlacement().getReaderSites();
-        for (Entry entry : entries) {
-            sites |= entry.getState().getPlacement().getReaderSites();
-        }
-        return sites;
+        return new RecipientSites(readerSites, successorSites, skippedSites);
     }
 
     public void handleAccepted(Replica replica, int site, Accepted accepted) {
@@ -349,10 +346,10 @@ public final class Replicator {
         long position = replica.getCommitPosition();
         int otherReaders = 0;
         for (; position < majorityPosition; position++) {
-            int readerSites = replica.getStateAt(position).getPlacement().getReaderSites();
-            int unconfirmedReaders = replication.votes.findUnconfirmedReaders(position + 1, readerSites);
-            if (unconfirmedReaders != 0) {
-                if (!pollLeaseEnd(replica, replication, position + 1, unconfirmedReaders)) {
+            Placement placement = replica.getStateAt(position).getPlacement();
+            int readerSites = replication.votes.findLocalReaders(placement);
+            if (replication.votes.findUnconfirmedReaders(position + 1, readerSites) != 0) {
+                if (!pollLeaseEnd(replica, replication, position + 1, placement)) {
                     break;
                 }
                 context.countEvent(EventCounts.Event.LEASE_WAITS);
@@ -376,17 +373,19 @@ public final class Replicator {
     }
 
     /**
-     * Returns whether the leases under which {@code readerSites} could miss {@code position} have ended, and otherwise
+     * Returns whether the leases under which the readers of {@code placement} could miss {@code position} have ended, and otherwise
      * schedules the next check. This node's clock only says when to ask: the clocks of a majority decide.
      */
-    private boolean pollLeaseEnd(Replica replica, Replication replication, long position, int readerSites) {
+    private boolean pollLeaseEnd(Replica replica, Replication replication, long position, Placement placement) {
+        int readerSites =
+                replication.votes.findUnconfirmedReaders(position, replication.votes.findLocalReaders(placement));
         long leaseNanos = clocks.getLeaseNanos();
-        long waitNanos = replication.votes.computeLeaseWaitNanos(position, readerSites, start -> leaseNanos - start);
+        long waitNanos = replication.votes.computeLeaseWaitNanos(position, placement, start -> leaseNanos - start);
         if (waitNanos == Long.MAX_VALUE) {
             return false;
         }
         if (waitNanos == 0
-                && replication.votes.computeLeaseWaitNanos(position, readerSites, clocks::measureConfirmedNanos) == 0) {
+                && replication.votes.computeLeaseWaitNanos(position, placement, clocks::measureConfirmedNanos) == 0) {
             return true;
         }
         if (waitNanos == 0 || (readerSites & ~context.getVoters(replica).getResponsiveSites()) != 0) {
@@ -450,7 +449,7 @@ public final class Replicator {
                     replication.ballot,
                     nextPosition,
                     List.of(),
-                    new RecipientSites(computeReaderSites(replica), 0));
+                    computeRecipients(replica, replica.getLastPosition(), List.of(), 0));
         }
         int liveFollowers = context.getVoters(replica).getLiveSites() & getFollowerSites();
         sendAccept(replica, replication, missingSites & liveFollowers, nextPosition);

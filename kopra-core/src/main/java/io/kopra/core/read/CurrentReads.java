@@ -10,6 +10,7 @@ import io.kopra.core.paxos.ActiveGroups;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PositionQuery;
 import io.kopra.core.proto.PositionReply;
 import io.kopra.core.replica.Ballots;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica is current: when it has every position that was committed before the request arrived.
@@ -35,7 +37,9 @@ public final class CurrentReads {
         final Runnable onCurrent;
         final long startNanos;
         Mark barrier = Mark.getDefaultInstance();
-        boolean isLocal;
+        /** The placement under which the barrier was taken locally, or null if a majority was asked. */
+        @Nullable
+        Placement localPlacement;
         /** Nonzero while replies are being collected. */
         long queryId;
 
@@ -68,14 +72,19 @@ public final class CurrentReads {
 
     /** Returns whether the replica may take the barrier for {@code call} from its own log and mark. */
     public boolean canReadLocally(Replica replica, VoterSet voters, PendingCall call) {
-        return isReader(replica)
-                && leases.coversRequest(voters, call.getOrigin().clockEvidence());
-    }
-
-    private boolean isReader(Replica replica) {
         return replica.hasRows()
                 && context.runtime().settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
-                && SiteSets.contains(replica.getState().getPlacement().getReaderSites(), context.getSite());
+                && leases.coversRequest(
+                        voters,
+                        replica.getState().getPlacement(),
+                        call.getOrigin().clockEvidence());
+    }
+
+    /** Returns whether grants that permitted a local read under {@code previous} also do under {@code current}. */
+    private boolean isStillLocalReader(Placement previous, Placement current) {
+        return SiteSets.contains(current.getReaderSites(), context.getSite())
+                || (current.getReaderSites() == previous.getReaderSites()
+                        && SiteSets.contains(current.getSuccessorSites(), context.getSite()));
     }
 
     /** Runs {@code onCurrent} when the replica is current for {@code call}, which may be at once. */
@@ -104,7 +113,7 @@ public final class CurrentReads {
             startQuery(replica, voters, waiter);
         } else {
             waiter.barrier = barrier;
-            waiter.isLocal = true;
+            waiter.localPlacement = replica.getState().getPlacement();
             repairIfStuck(replica, waiter);
         }
     }
@@ -119,7 +128,7 @@ public final class CurrentReads {
 
     private void startQuery(Replica replica, VoterSet voters, Waiter waiter) {
         waitersByQuery.remove(waiter.queryId);
-        waiter.isLocal = false;
+        waiter.localPlacement = null;
         waiter.barrier = Mark.getDefaultInstance();
         waiter.queryId = ++lastQueryId;
         waiter.queryEpoch = voters.getEpoch();
@@ -220,9 +229,9 @@ public final class CurrentReads {
         if (waiter.barrier.getPosition() > replica.getCommitPosition()) {
             return false;
         }
-        if (waiter.isLocal) {
-            // Commits after this position have not waited for this site unless it is a reader here.
-            if (!isReader(replica)) {
+        if (waiter.localPlacement != null) {
+            // Commits after this position have not waited for this site unless it is a reader or a substitute here.
+            if (!isStillLocalReader(waiter.localPlacement, replica.getState().getPlacement())) {
                 startQuery(replica, voters, waiter);
                 return false;
             }

@@ -8,14 +8,33 @@ public final class Ballots {
     /** Lower than any ballot that a node proposes. */
     public static final Ballot NONE = Ballot.getDefaultInstance();
 
+    /** The terms of an origin belong to the sites in turn, from the origin on. No cluster has more sites than this. */
+    static final int TERM_ROTATION = 8;
+
     private Ballots() {}
+
+    /** Returns the site that won the ballot's round by {@code Prepare}. */
+    public static int getOriginSite(Ballot ballot) {
+        return Math.floorMod(ballot.getSite() - ballot.getTerm(), TERM_ROTATION);
+    }
+
+    /** Returns the site to which {@code term} of {@code originSite} belongs. */
+    static int getTermSite(int originSite, int term) {
+        return (originSite + term) % TERM_ROTATION;
+    }
+
+    /** Returns the first term of {@code originSite} from {@code minTerm} on that belongs to {@code site}. */
+    public static int computeSiteTerm(int originSite, int site, int minTerm) {
+        return minTerm + Math.floorMod(site - originSite - minTerm, TERM_ROTATION);
+    }
 
     public static int compareBallots(Ballot left, Ballot right) {
         if (left.getRound() != right.getRound()) {
             return Integer.compare(left.getRound(), right.getRound());
         }
-        if (left.getSite() != right.getSite()) {
-            return Integer.compare(left.getSite(), right.getSite());
+        if (left.getSite() != right.getSite() || left.getTerm() != right.getTerm()) {
+            int order = Integer.compare(getOriginSite(left), getOriginSite(right));
+            return order != 0 ? order : Integer.compare(left.getTerm(), right.getTerm());
         }
         if (left.getMemberId() != right.getMemberId()) {
             return Integer.compare(left.getMemberId(), right.getMemberId());

@@ -5,6 +5,9 @@ import io.kopra.core.runtime.SiteSets;
 
 /** Questions about a group's placement. */
 public final class Placements {
+    /** A failed home or successor keeps its role in a group until it lacks so many entries, each of which every voter lists. */
+    public static final int MAX_LISTED_ENTRIES = 4;
+
     private Placements() {}
 
     /** Returns false for the placement at position 0, which has no home, rows or readers yet. */

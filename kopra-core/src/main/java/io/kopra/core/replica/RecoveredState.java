@@ -3,6 +3,7 @@ package io.kopra.core.replica;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.TermTable;
 import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record RecoveredState(
         @Nullable NodeRecord nodeRecord,
         @Nullable ShardMap shardMap,
+        TermTable terms,
         long lastSequence,
         long redoSequence,
         Collection<Replica> dirtyReplicas,

@@ -12,6 +12,7 @@ import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.TermTable;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.transaction.StoredMessages;
 import io.kopra.core.wire.RecordCodec;
@@ -63,6 +64,9 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
             return new RecoveredState(
                     readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()),
                     readMetadata(snapshot, StoreKeys.SHARD_MAP, ShardMap.parser()),
+                    Objects.requireNonNullElse(
+                            readMetadata(snapshot, StoreKeys.SHARD_TERMS, TermTable.parser()),
+                            TermTable.getDefaultInstance()),
                     lastSequence,
                     Math.min(recovery.firstSequence, lastSequence + 1),
                     recovery.dirtyReplicas.values(),

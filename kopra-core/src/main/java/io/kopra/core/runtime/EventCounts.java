@@ -14,6 +14,7 @@ public final class EventCounts {
         COMMITS,
         ELECTIONS,
         RESUMED_ROUNDS,
+        STARTED_TERMS,
         WRITES_AWAITING_ELECTION,
         ADOPTED_ENTRIES,
         LEASE_WAITS,

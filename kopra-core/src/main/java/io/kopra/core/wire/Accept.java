@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * accept without entries is also an invalidation.
  *
  * @param readerSites every site that is a reader at any position from {@code commitPosition} on
+ * @param successorSites the same for successors
  * @param skippedSites the witnesses that do not get this message. Change lists for them omit it.
  * @param usesDiskReserve too few voters have free disk space, so those without must accept as well
  * @param stableState present if everything before {@code firstPosition} is stable, so that a witness can skip to there
@@ -23,6 +24,7 @@ public record Accept(
         long commitPosition,
         long stablePosition,
         int readerSites,
+        int successorSites,
         int skippedSites,
         boolean usesDiskReserve,
         @Nullable GroupState stableState)
@@ -50,6 +52,7 @@ public record Accept(
                 .writeLong(commitPosition)
                 .writeLong(stablePosition)
                 .writeInt(readerSites)
+                .writeInt(successorSites)
                 .writeInt(skippedSites)
                 .writeBoolean(usesDiskReserve)
                 .writeBoolean(stableState != null);
@@ -66,6 +69,7 @@ public record Accept(
                 input.readMessages(Entry.parser()),
                 input.readLong(),
                 input.readLong(),
+                input.readInt(),
                 input.readInt(),
                 input.readInt(),
                 input.readBoolean(),

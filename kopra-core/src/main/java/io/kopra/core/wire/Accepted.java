@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param isMark the sender durably marked the position and did not accept it: a receipt, but not a vote
  * @param hasServedRead the sender served a local read since its previous receipt
- * @param grantLeftMicros by site, the time left on the sender's grants. Empty if the leader is the only reader.
+ * @param substituteSites the successors that may hold a grant of the sender as substitutes for one of the readers
+ * @param grantLeftMicros by site, the time left on the sender's grants. Empty if only the leader reads locally.
  */
 public record Accepted(
         String groupId,
@@ -16,6 +17,7 @@ public record Accepted(
         long position,
         boolean isMark,
         boolean hasServedRead,
+        int substituteSites,
         List<Integer> grantLeftMicros)
         implements ReplicaMessage {
     @Override
@@ -30,6 +32,7 @@ public record Accepted(
                 .writeLong(position)
                 .writeBoolean(isMark)
                 .writeBoolean(hasServedRead)
+                .writeInt(substituteSites)
                 .writeInts(grantLeftMicros);
     }
 
@@ -40,6 +43,7 @@ public record Accepted(
                 input.readLong(),
                 input.readBoolean(),
                 input.readBoolean(),
+                input.readInt(),
                 input.readInts());
     }
 }

@@ -6,6 +6,7 @@ import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.NodeContext;
 import io.kopra.core.NodeSettings;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Placements;
@@ -22,9 +23,11 @@ public final class PlacementPolicy {
     private static final int READ_WINDOW_LEASES = 5;
 
     private final NodeContext context;
+    private final LeaseHolder leases;
 
-    public PlacementPolicy(NodeContext context) {
+    public PlacementPolicy(NodeContext context, LeaseHolder leases) {
         this.context = context;
+        this.leases = leases;
     }
 
     /** Counts a read from another site. Returns true when the site has read so often that it should be a reader. */
@@ -54,11 +57,15 @@ public final class PlacementPolicy {
         }
         int promotedSites = choosePromotedSites(replica, voters, current);
         int readerSites = chooseReaderSites(replica, voters, current);
-        if (promotedSites == current.getPromotedSites() && readerSites == current.getReaderSites()) {
+        int successorSites = chooseSuccessorSites(replica, voters, current);
+        if (promotedSites == current.getPromotedSites()
+                && readerSites == current.getReaderSites()
+                && successorSites == current.getSuccessorSites()) {
             return current;
         }
-        Placement.Builder placement =
-                current.toBuilder().setReaderSites(readerSites & (current.getFullSites() | promotedSites));
+        Placement.Builder placement = current.toBuilder()
+                .setReaderSites(readerSites & (current.getFullSites() | promotedSites))
+                .setSuccessorSites(successorSites);
         if (promotedSites != current.getPromotedSites()) {
             placement.setPromotedSites(promotedSites).setReplicaChangePosition(replica.getLastPosition() + 1);
         }
@@ -104,6 +111,7 @@ public final class PlacementPolicy {
                 .setReplicaChangePosition(replica.getLastPosition() + 1);
         return placement
                 .setReaderSites(chooseReaderSites(replica, voters, placement.build()))
+                .setSuccessorSites(chooseSuccessorSites(replica, voters, placement.build()))
                 .build();
     }
 
@@ -146,11 +154,32 @@ public final class PlacementPolicy {
                                 || appliedPositions[site] >= Math.max(1, replica.getStablePosition()));
     }
 
+    /** Returns the full site nearest to the home, unless it has failed. The choice is kept, so that ties do not change it. */
+    private static int chooseSuccessorSites(Replica replica, VoterSet voters, Placement placement) {
+        int successorSites = placement.getSuccessorSites();
+        if (successorSites != 0) {
+            return keepsFailedSites(replica, placement) ? successorSites : successorSites & voters.getLiveSites();
+        }
+        int site = voters.findMeasuredNearestSite(
+                placement.getHomeSite(), SiteSets.remove(placement.getFullSites(), placement.getHomeSite()));
+        return site < 0 ? 0 : SiteSets.of(site) & voters.getLiveSites();
+    }
+
+    /** Returns whether a full site that has failed lacks so few entries that listing each of them costs little. */
+    private static boolean keepsFailedSites(Replica replica, Placement placement) {
+        return placement.getPromotedSites() == 0
+                && replica.getLastPosition() - replica.getStablePosition() < Placements.MAX_LISTED_ENTRIES;
+    }
+
     private int chooseReaderSites(Replica replica, VoterSet voters, Placement placement) {
-        if (context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {
+        if (context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM || isContested(replica)) {
             return 0;
         }
-        int readerSites = SiteSets.of(context.getSite());
+        // A substitute reads under the home's role, so that the home finds the placement unchanged when it returns.
+        boolean isSubstitute = SiteSets.contains(placement.getSuccessorSites(), context.getSite())
+                && SiteSets.contains(placement.getReaderSites() & leases.getSubstitutedSites(), placement.getHomeSite())
+                && keepsFailedSites(replica, placement);
+        int readerSites = SiteSets.of(isSubstitute ? placement.getHomeSite() : context.getSite());
         Activity activity = replica.getActivity();
         int[] readCounts = activity.forwardedReadCounts;
         if (readCounts != null || (placement.getReaderSites() & ~readerSites) != 0) {
@@ -162,6 +191,12 @@ public final class PlacementPolicy {
             }
         }
         return readerSites & Placements.getRowSites(placement);
+    }
+
+    /** Candidates that cannot hear each other would each wait for the other's leases, and be displaced meanwhile. */
+    private static boolean isContested(Replica replica) {
+        Activity activity = replica.getActivity();
+        return activity.electionCount > 1 && activity.electionCommitPosition == replica.getCommitPosition();
     }
 
     private boolean isFrequentReader(Replica replica, Placement placement, int site) {

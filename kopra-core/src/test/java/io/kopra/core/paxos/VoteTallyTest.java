@@ -2,6 +2,7 @@ package io.kopra.core.paxos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Ballots;
 import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.wire.Accepted;
@@ -15,14 +16,16 @@ class VoteTallyTest {
 
     private void recordAccept(int site, long position, long nowNanos, int grantLeftMicros) {
         Accepted accepted =
-                new Accepted("", Ballots.NONE, position, false, false, Collections.nCopies(5, grantLeftMicros));
+                new Accepted("", Ballots.NONE, position, false, false, 0, Collections.nCopies(5, grantLeftMicros));
         votes.recordAccepted(site, accepted, nowNanos);
     }
 
     /** Returns the wait at time 0, which is its deadline. */
     private long computeDeadline(long position) {
         return votes.computeLeaseWaitNanos(
-                position, votes.findUnconfirmedReaders(position, SiteSets.of(READER)), startNanos -> -startNanos);
+                position,
+                Placement.newBuilder().setReaderSites(SiteSets.of(READER)).build(),
+                startNanos -> -startNanos);
     }
 
     @Test
@@ -38,7 +41,7 @@ class VoteTallyTest {
     void countsMarkAsConfirmationButNotAsVote() {
         recordAccept(0, 1, 0, 100);
         recordAccept(1, 1, 0, 100);
-        votes.recordAccepted(READER, new Accepted("", Ballots.NONE, 1, true, false, List.of()), 0);
+        votes.recordAccepted(READER, new Accepted("", Ballots.NONE, 1, true, false, 0, List.of()), 0);
         assertThat(computeDeadline(1)).isZero();
         assertThat(votes.getMajorityPosition()).isEqualTo(VoteTally.NO_POSITION);
     }
@@ -52,6 +55,22 @@ class VoteTallyTest {
         assertThat(computeDeadline(1)).isEqualTo(1000 + 8000);
         recordAccept(3, 1, 1000, 2);
         assertThat(computeDeadline(1)).isEqualTo(1000 + 4000);
+    }
+
+    @Test
+    void waitsForSubstituteOnlyAtVotersThatNameIt() {
+        Placement placement = Placement.newBuilder()
+                .setReaderSites(SiteSets.of(0))
+                .setSuccessorSites(SiteSets.of(READER))
+                .build();
+        recordAccept(0, 1, 0, 9);
+        recordAccept(1, 1, 0, 9);
+        votes.recordAccepted(
+                2, new Accepted("g", Ballots.NONE, 1, false, false, SiteSets.of(READER), Collections.nCopies(5, 4)), 0);
+        assertThat(votes.computeLeaseWaitNanos(1, placement, _ -> 0)).isEqualTo(4000);
+
+        recordAccept(3, 1, 0, 9);
+        assertThat(votes.computeLeaseWaitNanos(1, placement, _ -> 0)).isZero();
     }
 
     @Test

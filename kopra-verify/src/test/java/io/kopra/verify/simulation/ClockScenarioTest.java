@@ -140,6 +140,7 @@ class ClockScenarioTest {
 
     /** Returns the position of the commit. A has resumed with its grants, and hears only heartbeats and forwarded calls. */
     private long commitWhileLeaderIsStopped() {
+        undoActions.add(script.dropTakeovers());
         Runnable reconnect = script.isolateSites(A);
         Runnable resume = script.getHardware(A).pauseWithClocks();
         script.runFor(2 * LEASE_NANOS);

@@ -51,7 +51,11 @@ class CommitScenarioTest {
         script.runFor(ROUND_TRIP_NANOS);
         Runnable restart = script.getMachine(A).cutPower();
         heal.run();
+        // Without E, the new leader's majority includes B.
+        Runnable allowPromises = script.dropMessages(
+                sent -> sent.senderSite() == E && sent.message().hasPromise());
         script.runFor(5 * LEASE_NANOS);
+        allowPromises.run();
 
         // No client has touched the group. An entry that a live voter holds is adopted or replaced.
         assertThat(write.isAnswered()).isFalse();

@@ -135,7 +135,8 @@ class LeaseScenarioTest {
         script.sentMessages.clear();
         commitWhileReadingAt(B);
         assertThat(script.sentMessages.stream()
-                        .filter(sent -> sent.senderSite() == C && sent.isAccepted())
+                        .filter(sent ->
+                                sent.senderSite() == C && sent.body() instanceof Accepted vote && !vote.isMark())
                         .findFirst())
                 .hasValueSatisfying(sent -> assertThat(
                                 ((Accepted) sent.body()).grantLeftMicros().get(B) * 1000L)
@@ -184,6 +185,7 @@ class LeaseScenarioTest {
 
     @Test
     void majorityQueryRanksALongTailOfAnOldBallotBelowANewerBallot() {
+        Runnable healTakeovers = script.dropTakeovers();
         Runnable healTail = script.dropMessages(sent -> sent.senderSite() == A && sent.receiverSite() != E);
         IntStream.range(0, 5).forEach(_ -> script.submit(A, script.createWrite(GROUP_ID)));
         script.runUntil(
@@ -194,7 +196,7 @@ class LeaseScenarioTest {
         script.commitWrite(D);
         int deposedSite = script.describeReplica(GROUP_ID, B).getIsLeader() ? B : C;
         Runnable healDeposed = script.isolateSites(deposedSite);
-        List.of(healTail, healA).forEach(Runnable::run);
+        List.of(healTail, healA, healTakeovers).forEach(Runnable::run);
         script.runFor(2 * LEASE_NANOS);
         long position = script.commitWrite(D);
 
@@ -206,14 +208,16 @@ class LeaseScenarioTest {
                 transmission.dropFrame();
             }
         });
+        healTakeovers = script.dropTakeovers();
         healDeposed.run();
         script.runFor(2 * LEASE_NANOS);
         assertThat(script.describeReplica(GROUP_ID, E).getLastPosition()).isGreaterThan(position);
         PendingResponse read = script.submit(deposedSite, script.createRead(GROUP_ID));
         script.runFor(2 * ROUND_TRIP_NANOS);
+
         assertThat(script.describeReplica(GROUP_ID, deposedSite).getMarkedPosition())
                 .isEqualTo(position);
-        List.of(healE, healReplies, healLeases).forEach(Runnable::run);
+        List.of(healE, healReplies, healLeases, healTakeovers).forEach(Runnable::run);
         assertThat(read.awaitResponse().getPosition()).isGreaterThanOrEqualTo(position);
     }
 

@@ -90,38 +90,42 @@ class OutageScenarioTest {
         List<String> groupIds = ScriptedCluster.listGroupIds(100);
         script.createGroups(groupIds);
         script.runFor(2 * LEASE_NANOS);
-        Runnable heal = script.isolateSites(C);
+        Runnable heal = script.isolateSites(B);
         script.runFor(2 * LEASE_NANOS);
         script.commitWrites(A, groupIds, 1);
         script.runFor(5 * LEASE_NANOS);
         script.getMachine(A).cutPower();
-        long listedCount = script.getCounter(B, "listed_changes");
+        long listedCount = script.getCounter(C, "listed_changes");
         heal.run();
         script.runFor(5 * LEASE_NANOS);
-        assertThat(script.getCounter(B, "listed_changes") - listedCount).isLessThan(groupIds.size() / 10);
-        assertThat(script.getCounter(C, "learned_entries")).isGreaterThanOrEqualTo(groupIds.size());
+        assertThat(script.getCounter(C, "listed_changes") - listedCount).isLessThan(groupIds.size() / 10);
+        assertThat(script.getCounter(B, "learned_entries")).isGreaterThanOrEqualTo(groupIds.size());
     }
 
     @Test
-    void homeTakesBackIdleGroupsAtALimitedRateWithOneElectionEach() {
+    void homeTakesBackIdleGroupsAtALimitedRateWithOneLeaderChangeEach() {
         List<String> groupIds = ScriptedCluster.listGroupIds(300);
         script.createGroups(groupIds);
         Runnable heal = script.isolateSites(A);
         script.runFor(2 * LEASE_NANOS);
         script.commitWrites(D, groupIds, 1);
-        long electionCount = script.getCounter(A, "elections");
-        long successorElectionCount = script.getCounter(B, "elections");
+        long changeCount = countLeaderChanges(A);
+        long successorChangeCount = countLeaderChanges(C);
         heal.run();
-        script.runUntil(() -> script.getCounter(A, "elections") > electionCount);
+        script.runUntil(() -> countLeaderChanges(A) > changeCount);
         script.runFor(LEASE_NANOS / 20);
-        assertThat(script.getCounter(A, "elections") - electionCount).isLessThan(100);
+        assertThat(countLeaderChanges(A) - changeCount).isLessThan(100);
 
         script.runFor(5 * LEASE_NANOS);
         assertThat(groupIds)
                 .allMatch(groupId -> script.describeReplica(groupId, A).getIsLeader());
-        assertThat(script.getCounter(A, "elections")).isEqualTo(electionCount + groupIds.size());
-        assertThat(script.getCounter(B, "elections")).isEqualTo(successorElectionCount);
+        assertThat(countLeaderChanges(A)).isEqualTo(changeCount + groupIds.size());
+        assertThat(countLeaderChanges(C)).isEqualTo(successorChangeCount);
         script.auditCluster();
+    }
+
+    private long countLeaderChanges(int site) {
+        return script.getCounter(site, "elections") + script.getCounter(site, "resumed_rounds");
     }
 
     @Test
@@ -172,7 +176,7 @@ class OutageScenarioTest {
     @Test
     void backlogListsAGroupOnceInEachOutage() {
         for (int outage = 1; outage <= 2; outage++) {
-            Runnable heal = script.isolateSites(C);
+            Runnable heal = script.isolateSites(B);
             script.runFor(2 * LEASE_NANOS);
             for (int count = 0; count < 5; count++) {
                 script.commitWrite(A);
@@ -182,13 +186,13 @@ class OutageScenarioTest {
             heal.run();
             script.runFor(2 * LEASE_NANOS);
             assertThat(script.getCounter(A, "listed_changes") - listedCount).isEqualTo(1);
-            assertThat(script.getCounter(C, "learned_entries")).isEqualTo(5L * outage);
+            assertThat(script.getCounter(B, "learned_entries")).isEqualTo(5L * outage);
         }
     }
 
     @Test
     void acceptWithoutEntriesDoesNotStandForTheWritesThatFollowIt() {
-        Runnable heal = script.isolateSites(C);
+        Runnable heal = script.isolateSites(B);
         script.getMachine(A).cutPower().run();
         script.runFor(3 * LEASE_NANOS);
         script.commitWrite(A);
@@ -196,12 +200,12 @@ class OutageScenarioTest {
         script.dropMessages(sent -> sent.message().hasAppliedQuery());
         heal.run();
         script.runFor(2 * LEASE_NANOS);
-        assertThat(script.getCounter(C, "learned_entries")).isEqualTo(1);
+        assertThat(script.getCounter(B, "learned_entries")).isEqualTo(1);
     }
 
     @Test
     void groupStaysMarkedUntilTheLastPartOfALongLogHasArrived() {
-        Runnable heal = script.isolateSites(C);
+        Runnable heal = script.isolateSites(B);
         script.runFor(2 * LEASE_NANOS);
         for (int count = 0; count < 3; count++) {
             Action action = script.testbed.registry().createAction(null, List.of(), List.of(), 70_000, 0);
@@ -212,8 +216,8 @@ class OutageScenarioTest {
                 sent.message().hasAppliedQuery() || sent.message().getLearn().getFirstPosition() > 2);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
-        assertThat(script.getCounter(C, "learned_entries")).isEqualTo(1);
-        assertThat(script.getMachine(C).getStatus().getLaggingGroupCount()).isPositive();
+        assertThat(script.getCounter(B, "learned_entries")).isEqualTo(1);
+        assertThat(script.getMachine(B).getStatus().getLaggingGroupCount()).isPositive();
         releaseLog.run();
         script.auditCluster();
     }
@@ -249,7 +253,7 @@ class OutageScenarioTest {
         List<PendingResponse> responses = groupIds.stream()
                 .map(groupId -> script.execute(B, script.createWrite(groupId)))
                 .toList();
-        LongSupplier electionCount = () -> script.getCounter(B, "elections") + script.getCounter(C, "elections");
+        LongSupplier electionCount = () -> countLeaderChanges(B) + countLeaderChanges(C);
         script.runUntil(() -> electionCount.getAsLong() > 0);
         script.runFor(LEASE_NANOS / 20);
         assertThat(electionCount.getAsLong()).isLessThan(groupIds.size() / 2);

@@ -106,6 +106,7 @@ class RestartScenarioTest {
     /** No majority has promised the ballot, so the previous leader may still choose entries. */
     @Test
     void doesNotResumeTheRoundOfAnUnfinishedElection() {
+        script.dropTakeovers();
         script.makeReader(GROUP_ID, C);
         script.getMachine(A).cutPower();
         Runnable allowPrepares = script.dropMessages(sent -> sent.message().hasPrepare());
@@ -121,6 +122,7 @@ class RestartScenarioTest {
     /** The grants of a site that is not a reader do not list what its earlier incarnation proposed. */
     @Test
     void doesNotResumeTheRoundOfAGroupThatItDoesNotRead() {
+        script.dropTakeovers();
         script.dropMessages(sent -> sent.receiverSite() == A);
         script.submit(A, script.createWrite(GROUP_ID));
         script.runFor(ROUND_TRIP_NANOS);

@@ -14,6 +14,7 @@ import io.kopra.core.NodeSettings.ReadPolicy;
 import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.ControlMessage;
@@ -197,6 +198,21 @@ final class ScriptedCluster {
     Runnable dropMessages(Predicate<SentMessage> isDropped) {
         return addRule(transmission -> transmission.dropGroupMessages(message -> isDropped.test(new SentMessage(
                 transmission.getSender().getSite(), transmission.getReceiver().getSite(), message))));
+    }
+
+    /** Removes terms and substitutions from the lease messages, so that leadership moves only by elections. */
+    Runnable dropTakeovers() {
+        return addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            for (NodeMessage.Builder message : frame.getNodeMessagesBuilderList()) {
+                if (message.hasLeaseRequest()) {
+                    message.getLeaseRequestBuilder().clearTerms().clearSubstitutedSites();
+                } else if (message.hasLeaseReply()) {
+                    message.getLeaseReplyBuilder().clearTerms();
+                }
+            }
+            transmission.replaceFrame(frame.build());
+        });
     }
 
     /** Cuts the power of {@code site} after {@code stepCount} more steps, for a tenth of a lease duration. */

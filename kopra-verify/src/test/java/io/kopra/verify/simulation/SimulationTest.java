@@ -28,6 +28,7 @@ class SimulationTest {
         assertThat(List.of(
                         "adopted_entries",
                         "resumed_rounds",
+                        "started_terms",
                         "lease_waits",
                         "follower_local_reads",
                         "installed_snapshots",

@@ -290,7 +290,7 @@ final class CopyPage {
         if (replica.getAcceptedBallot().getMemberId() == context.topology().getMemberId()
                 && replica.getAcceptedBallot().getIncarnation() >= context.incarnation()) {
             replicas.logPromiseIfHigher(
-                    replica, context.createBallot(replica.getAcceptedBallot().getRound() + 1));
+                    replica, context.createBallot(replica.getAcceptedBallot().getRound() + 1, 0));
         }
         if (group.getStablePosition() > replica.getStablePosition()) {
             replicas.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));

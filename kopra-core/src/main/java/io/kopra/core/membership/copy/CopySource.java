@@ -123,7 +123,9 @@ public final class CopySource {
                 }
             }
             CopyReply.Builder reply = createReply(request)
-                    .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos).setIsDiskVerified(isDiskVerified));
+                    .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos)
+                            .setIsDiskVerified(isDiskVerified)
+                            .setTerms(context.terms().getTable()));
             if (isDurable) {
                 sendReply(joiner.getMemberId(), reply);
             } else {

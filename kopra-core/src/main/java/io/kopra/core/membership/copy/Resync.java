@@ -75,6 +75,7 @@ public final class Resync {
 
     public void handleSummary(int memberId, ResyncSummary summary) {
         if (summary.getRunId() == runId) {
+            context.terms().mergeTerms(summary.getTerms());
             summariesByMemberId.put(
                     memberId,
                     new Summary(
@@ -155,6 +156,10 @@ public final class Resync {
     void finishShard(int shard) {
         unsummarizedShards.clear(shard);
         unfinishedShards.clear(shard);
+        context.terms().renewHeldTerms(shard);
+        if (isFinished()) {
+            context.terms().saveTerms();
+        }
     }
 
     public int getUnfinishedShardCount() {

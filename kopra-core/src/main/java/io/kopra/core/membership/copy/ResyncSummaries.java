@@ -69,6 +69,7 @@ final class ResyncSummaries {
                     ResyncSummary.newBuilder()
                             .setRunId(scope.getRunId())
                             .setShardMapVersion(mapVersion)
+                            .setTerms(context.terms().getTable())
                             .setIsDiskVerified(isDiskVerified));
             scansByMemberId.put(memberId, scan);
             continueScan(memberId, scan, StoreKeys.createShardKey(0));

@@ -155,6 +155,8 @@ public final class ShardCopier {
      */
     void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
         copies.remove(shard);
+        context.terms().renewHeldTerms(shard);
+        context.terms().saveTerms();
         ConfirmedCountdown leaseWait = clocks.createCountdown();
         leaseWait.restartCountdown(maxLeaseNanos);
         finishedCopies.put(shard, new FinishedCopy(joinEpoch, context.batches().getOpenSequence(), leaseWait));

@@ -156,6 +156,7 @@ final class ShardCopy {
             listingsByMemberId.putIfAbsent(
                     source.getMemberId(), new CopyPage.Listing(source, isVoter, reply.getHeaderPage()));
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
+            context.terms().mergeTerms(reply.getHeaderPage().getTerms());
             comparePageIfListed(false);
         } else if (reply.hasChunk() && page != null && pull != null) {
             applyChunk(page, pull, reply.getChunk());

@@ -1,17 +1,17 @@
 package io.kopra.verify.simulation.check;
 
+import io.kopra.core.proto.Placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** By site, what the voters of a group have durably accepted or marked in one ballot. */
 final class BallotReceipts {
     /** By site, then by the last position of each accept: which sites can use the grants issued before that accept. */
-    private final List<NavigableMap<Long, IntPredicate>> earlierGrants = new ArrayList<>();
+    private final List<NavigableMap<Long, UsableGrants>> earlierGrants = new ArrayList<>();
 
     private final long[] acceptedPositions;
     private final long[] markedPositions;
@@ -30,7 +30,7 @@ final class BallotReceipts {
         return sortedPositions[sortedPositions.length / 2];
     }
 
-    void recordAccept(int site, long position, IntPredicate canUseEarlierGrant) {
+    void recordAccept(int site, long position, UsableGrants canUseEarlierGrant) {
         if (position > acceptedPositions[site]) {
             acceptedPositions[site] = position;
             earlierGrants.get(site).put(position, canUseEarlierGrant);
@@ -42,22 +42,24 @@ final class BallotReceipts {
     }
 
     /**
-     * The commit rule: a majority has accepted {@code position}, and each reader has either accepted or marked it, or
+     * The commit rule: a majority has accepted {@code position}, and each reader or successor has either accepted or marked it, or
      * cannot use the grants that a majority issued before accepting it.
      */
-    boolean permitsCommit(long position, int readerSites) {
+    boolean permitsCommit(long position, Placement placement) {
+        int sites = placement.getReaderSites() | placement.getSuccessorSites();
         return computeMajorityPosition() >= position
                 && IntStream.range(0, acceptedPositions.length)
-                        .allMatch(reader -> (readerSites >> reader & 1) == 0 || cannotMiss(reader, position));
+                        .allMatch(reader ->
+                                (sites >> reader & 1) == 0 || cannotMiss(reader, position, placement.getReaderSites()));
     }
 
-    private boolean cannotMiss(int reader, long position) {
+    private boolean cannotMiss(int reader, long position, int readerSites) {
         if (Math.max(acceptedPositions[reader], markedPositions[reader]) >= position) {
             return true;
         }
         long expiredCount = earlierGrants.stream()
                 .map(grants -> grants.ceilingEntry(position))
-                .filter(grants -> grants != null && !grants.getValue().test(reader))
+                .filter(grants -> grants != null && !grants.getValue().canUseGrant(reader, readerSites))
                 .count();
         return expiredCount > acceptedPositions.length / 2;
     }

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConsensusChecker {
     static final Comparator<Ballot> BALLOT_ORDER = Comparator.comparingInt(Ballot::getRound)
-            .thenComparingInt(Ballot::getSite)
+            .thenComparingInt(TermChecker::computeOriginSite)
+            .thenComparingInt(Ballot::getTerm)
             .thenComparingInt(Ballot::getMemberId)
             .thenComparingInt(Ballot::getIncarnation);
 
@@ -93,8 +94,7 @@ final class ConsensusChecker {
             Entry previous = announcedPosition == 0
                     ? Entry.getDefaultInstance()
                     : chosenEntries.get((int) announcedPosition - 1).entry;
-            commitRule.checkCommit(
-                    announcedPosition + 1, previous.getState().getPlacement().getReaderSites(), source);
+            commitRule.checkCommit(announcedPosition + 1, previous.getState().getPlacement(), source);
         }
     }
 

@@ -40,6 +40,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final List<ShardEpochs> epochsByShard;
     private final GrantTracker grantTracker;
     private final ActionRegistry registry;
+    private final TermChecker termChecker = new TermChecker();
     private final QueueChecker queueChecker = new QueueChecker();
     private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
@@ -65,7 +66,14 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             ConsensusChecker consensus = getChecks(record.getGroupId()).consensus;
             consensus.saveImage(memberId, sequence);
             consensus.checkDurableRecord(memberId, record);
+            if (record.hasAccepted()) {
+                termChecker.checkAccept(
+                        memberId,
+                        Shards.computeShard(record.getGroupId(), epochsByShard.size()),
+                        record.getAccepted().getBallot());
+            }
         }
+        termChecker.recordDurableBatch(memberId, sequence, records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, _ -> true));
         savedMaps.forEach(savedMap ->
                 durableMaps.computeIfAbsent(memberId, _ -> new TreeMap<>()).put(sequence, savedMap));
@@ -83,6 +91,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     public void onBatchesLost(Machine machine, long lastSequence) {
         int memberId = machine.getData().getMemberId();
         checksByGroupId.values().forEach(checks -> checks.consensus.rollBackImage(memberId, lastSequence));
+        termChecker.rollBackTerms(memberId, lastSequence);
         NavigableMap<Long, ShardMap> maps = Objects.requireNonNull(durableMaps.get(memberId));
         maps.tailMap(lastSequence + 1).clear();
         adoptMap(memberId, Objects.requireNonNull(maps.lastEntry()).getValue(), _ -> true);
@@ -102,6 +111,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         if (frame.getRoute() != Route.FROM_RELAY) {
             grantTracker.recordFrame(sender, frame);
+            frame.getNodeMessagesList()
+                    .forEach(message -> termChecker.checkReportedTerms(
+                            frame.getSenderMemberId(), message.getLeaseReply().getTerms()));
             for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
                 getChecks(message.groupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
             }

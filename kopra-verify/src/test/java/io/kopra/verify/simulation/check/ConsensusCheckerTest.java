@@ -28,7 +28,7 @@ class ConsensusCheckerTest {
             Shard.newBuilder().setEpoch(1).addAllMemberIds(List.of(0, 1, 2)).build());
     private boolean hasUsableGrants;
     private final ConsensusChecker checker = new ConsensusChecker(
-            "g", epochs, new CommitRuleChecker("g", 3, _ -> _ -> hasUsableGrants), chosenEntries::add);
+            "g", epochs, new CommitRuleChecker("g", 3, _ -> (_, _) -> hasUsableGrants), chosenEntries::add);
 
     @Test
     void choosesOnlyWhatAMajorityAcceptedInOneBallot() {
@@ -90,8 +90,8 @@ class ConsensusCheckerTest {
                 new ControlMessage(GroupMessage.newBuilder()
                         .setPromise(Promise.newBuilder().setBallot(createBallot(1)))
                         .build()),
-                new Accepted("", createBallot(1), 1, false, false, List.of()),
-                new Accepted("", createBallot(1), 1, true, false, List.of()))) {
+                new Accepted("", createBallot(1), 1, false, false, 0, List.of()),
+                new Accepted("", createBallot(1), 1, true, false, 0, List.of()))) {
             assertViolates("vote before sync", () -> checker.checkSentMessage(0, message));
         }
     }

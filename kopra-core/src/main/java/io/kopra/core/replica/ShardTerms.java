@@ -1,0 +1,146 @@
+package io.kopra.core.replica;
+
+import com.google.common.primitives.Ints;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.TermRange;
+import io.kopra.core.proto.TermTable;
+import java.util.Arrays;
+
+/**
+ * This voter's promises for whole shards: for each shard and origin site, the lowest term whose ballots it accepts.
+ * Raising a term is always safe, so tables are merged by their maximum (journal/takeover.md).
+ */
+public final class ShardTerms {
+    private final Topology topology;
+    private final BatchWriter batches;
+    /** By shard, then by origin site. */
+    private final int[][] terms;
+    /** By origin site, the highest term in any shard. */
+    private final int[] maxTerms = new int[Ballots.TERM_ROTATION];
+
+    private TermTable table;
+    private TermTable durableTable;
+    private boolean isChanged;
+
+    public ShardTerms(Topology topology, BatchWriter batches, TermTable recoveredTable) {
+        this.topology = topology;
+        this.batches = batches;
+        terms = new int[topology.getShardMap().getShardsCount()][topology.getSiteCount()];
+        raiseTerms(recoveredTable, true);
+        table = recoveredTable;
+        durableTable = recoveredTable;
+        isChanged = false;
+    }
+
+    /** Returns the term of {@code shard} and {@code originSite} in {@code table}. */
+    public static int findTerm(TermTable table, int shard, int originSite) {
+        for (int index = 0; index < table.getRangesCount(); index++) {
+            TermRange range = table.getRanges(index);
+            if (shard >= range.getFirstShard() && shard < range.getFirstShard() + range.getShardCount()) {
+                return range.getTerms(originSite);
+            }
+        }
+        return 0;
+    }
+
+    public int getTerm(int shard, int originSite) {
+        return terms[shard][originSite];
+    }
+
+    /** Returns the site whose term is the current one for the rounds that {@code originSite} has won. */
+    public int getHolderSite(int shard, int originSite) {
+        return Ballots.getTermSite(originSite, getTerm(shard, originSite));
+    }
+
+    /** Returns whether this voter refuses {@code ballot} in every group of {@code shard}. */
+    public boolean isFenced(int shard, Ballot ballot) {
+        int originSite = Ballots.getOriginSite(ballot);
+        return ballot.getTerm() < maxTerms[originSite] && ballot.getTerm() < getTerm(shard, originSite);
+    }
+
+    public TermTable getTable() {
+        return table;
+    }
+
+    /** Returns the terms that are synced. Every accept that they fence has been listed. */
+    public TermTable getDurableTable() {
+        return durableTable;
+    }
+
+    /** Returns a term of this site above every term of {@code originSite}, so that shards that take it form one range. */
+    public int computeUnusedTerm(int originSite) {
+        return Ballots.computeSiteTerm(originSite, topology.getSite(), maxTerms[originSite] + 1);
+    }
+
+    /** Takes effect at once. The caller must call {@link #saveTerms} . */
+    public void raiseTerm(int shard, int originSite, int term) {
+        if (term > terms[shard][originSite]) {
+            terms[shard][originSite] = term;
+            maxTerms[originSite] = Math.max(maxTerms[originSite], term);
+            isChanged = true;
+        }
+    }
+
+    /** Adopts the higher terms of {@code otherTable} for the shards of this node. Returns whether there was one. */
+    public boolean mergeTerms(TermTable otherTable) {
+        if (!otherTable.equals(table)) {
+            raiseTerms(otherTable, false);
+        }
+        return saveTerms();
+    }
+
+    /**
+     * Replaces the terms that this site holds in a shard that it has copied. A lost copy may have proposed entries in
+     * them that no source has. The caller must call {@link #saveTerms}.
+     */
+    public void renewHeldTerms(int shard) {
+        for (int originSite = 0; originSite < topology.getSiteCount(); originSite++) {
+            int term = getTerm(shard, originSite);
+            if (term > 0 && getHolderSite(shard, originSite) == topology.getSite()) {
+                raiseTerm(shard, originSite, term + Ballots.TERM_ROTATION);
+            }
+        }
+    }
+
+    private void raiseTerms(TermTable otherTable, boolean includesOtherShards) {
+        for (TermRange range : otherTable.getRangesList()) {
+            for (int shard = range.getFirstShard(); shard < range.getFirstShard() + range.getShardCount(); shard++) {
+                if (includesOtherShards || topology.findVoters(shard) != null) {
+                    for (int originSite = 0; originSite < range.getTermsCount(); originSite++) {
+                        raiseTerm(shard, originSite, range.getTerms(originSite));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Adds the table to the open batch if a term has risen, and returns whether one has. */
+    public boolean saveTerms() {
+        if (!isChanged) {
+            return false;
+        }
+        isChanged = false;
+        TermTable savedTable = encodeTable();
+        table = savedTable;
+        batches.saveMetadata(StoreKeys.SHARD_TERMS, savedTable.toByteString());
+        batches.runAfterSync(() -> durableTable = savedTable);
+        return true;
+    }
+
+    private TermTable encodeTable() {
+        TermTable.Builder builder = TermTable.newBuilder();
+        for (int firstShard = 0, endShard = 1; firstShard < terms.length; endShard++) {
+            if (endShard == terms.length || !Arrays.equals(terms[firstShard], terms[endShard])) {
+                if (Ints.max(terms[firstShard]) > 0) {
+                    builder.addRangesBuilder()
+                            .setFirstShard(firstShard)
+                            .setShardCount(endShard - firstShard)
+                            .addAllTerms(Ints.asList(terms[firstShard]));
+                }
+                firstShard = endShard;
+            }
+        }
+        return builder.build();
+    }
+}

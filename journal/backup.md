@@ -53,3 +53,8 @@ a backup, across restarts. It was not built, and `docs/backup.md` states the gap
 
 The rate is set by 256 requests in flight and the round trip to each group's home, so 40 million groups would take about
 six hours. Splitting a backup by shard between several clients is the next step if that matters.
+
+## Since then
+
+The gap is closed by a consistent cut (backup-cut.md), and the single client and file are replaced by nodes that write a repository
+(backup-repository.md). The switch of row spaces is unchanged.

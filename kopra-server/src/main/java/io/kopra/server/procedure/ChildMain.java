@@ -1,5 +1,7 @@
 package io.kopra.server.procedure;
 
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.ManagementFactory;
 import io.kopra.api.Procedure;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -19,6 +21,8 @@ import java.util.concurrent.Executors;
 public final class ChildMain {
     private static final Duration TICK = Duration.ofMillis(200);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final double MAX_OLD_GENERATION_FRACTION = 0.95;
 
     /** Code runs cold here, and without the optimizing compiler. */
     private static final int TIMEOUT_FACTOR = 2;
@@ -78,10 +82,21 @@ public final class ChildMain {
         boolean hasOverdueCall = false;
         while (!hasOverdueCall && (!calls.isEmpty() || System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos())) {
             Thread.sleep(TICK);
+            if (isHeapFull()) {
+                Runtime.getRuntime().halt(ChildProcess.OUT_OF_MEMORY_STATUS);
+            }
             for (ChildCall call : calls) {
                 hasOverdueCall |= call.abortIfOverdue(TICK, timeout);
             }
         }
         return hasOverdueCall;
+    }
+
+    /** With a full old generation, the JVM would collect for many seconds before it reports that the heap is exhausted. */
+    private static boolean isHeapFull() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("Tenured Gen"))
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .anyMatch(usage -> usage.getUsed() > usage.getMax() * MAX_OLD_GENERATION_FRACTION);
     }
 }

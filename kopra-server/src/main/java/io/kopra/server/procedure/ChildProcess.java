@@ -14,7 +14,7 @@ import java.util.List;
 /** A JVM that runs {@link ChildMain}. It exits when the node does, and after a minute without a call. */
 final class ChildProcess {
     /** The exit status of {@code -XX:+ExitOnOutOfMemoryError}. */
-    private static final int OUT_OF_MEMORY_STATUS = 3;
+    static final int OUT_OF_MEMORY_STATUS = 3;
 
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -78,6 +78,8 @@ final class ChildProcess {
                 System.getProperty("java.class.path"),
                 "-Xmx" + settings.heapMib() + "m",
                 "-XX:+ExitOnOutOfMemoryError",
+                // The old generation bounds the live memory, so it gets most of the heap.
+                "-XX:NewRatio=9",
                 // A failover starts this process when the machine has the least CPU time to spare.
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",

@@ -89,7 +89,7 @@ public record BackupRestorer(
         MessagesInFlight messages = new MessagesInFlight(backup, runner, progressPrinter);
         if (previous.getRestoreRunId() != restoreId) {
             if (policy == OtherGroups.CHECK) {
-                visitOtherGroups("Checking", groups -> checkOtherGroups(groups, messages));
+                visitOtherGroups("Checking", groups -> checkOtherGroups(groups, messages, /* decidesTails= */ false));
             }
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
             if (isOtherCluster()) {
@@ -148,7 +148,7 @@ public record BackupRestorer(
         LongAdder resetCount = new LongAdder();
         visitOtherGroups("Finishing", groups -> {
             if (policy == OtherGroups.CHECK) {
-                checkOtherGroups(groups, messages);
+                checkOtherGroups(groups, messages, /* decidesTails= */ true);
             }
             List<GroupRestore> resets = groups.stream()
                     .filter(group -> policy == OtherGroups.DELETE || messages.isAbsentReceiver(group.getGroupId()))
@@ -163,10 +163,18 @@ public record BackupRestorer(
         return resetCount.sum();
     }
 
-    private void checkOtherGroups(List<ListedGroup> groups, MessagesInFlight messages) {
-        ConcurrentTasks.runForEach(groups, MAX_CONCURRENT_READS, group -> {
-            String groupId = group.getGroupId();
-            if (!messages.isAbsentReceiver(groupId) && GroupClient.usesQueues(client, groupId, control.getTimeout())) {
+    /** {@code decidesTails} commits or discards a delivery that only a failed leader has accepted so far. */
+    private void checkOtherGroups(List<ListedGroup> groups, MessagesInFlight messages, boolean decidesTails) {
+        GroupClient groupClient = new GroupClient(client, control.getTimeout());
+        List<String> groupIds = groups.stream()
+                .map(ListedGroup::getGroupId)
+                .filter(groupId -> !messages.isAbsentReceiver(groupId))
+                .toList();
+        ConcurrentTasks.runForEach(groupIds, MAX_CONCURRENT_READS, groupId -> {
+            if (decidesTails) {
+                groupClient.appendEmptyEntry(groupId);
+            }
+            if (groupClient.usesQueues(groupId)) {
                 throw new BackupException(
                         "OTHER_GROUPS",
                         "Group " + groupId + " is not in the backup and has sent or received messages, whose other end"

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Lists the groups that have an entry and are in a shard of this node, from their stored headers. */
+/** Lists the groups in the shards of this node, from their stored headers. */
 record GroupListing(NodeContext context) {
     private static final int MAX_LISTED_GROUPS = 10_000;
 
@@ -93,7 +93,8 @@ record GroupListing(NodeContext context) {
             boolean isSelected = request.getRequiresDeadLetters()
                     ? state.getDeadLetterCount() > 0
                     : request.getIncludesDeleted() || !state.getIsDeleted();
-            if (header.getLastPosition() > 0
+            // A group with only a promise here may have an entry at a voter that is unreachable.
+            if ((header.getLastPosition() > 0 || request.hasShards())
                     && isSelected
                     && (!request.getOnlyWithBeforeImages() || state.getCut().getHasSavedRows())) {
                 page.addGroupsBuilder()

@@ -10,6 +10,7 @@ import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Writes;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
@@ -19,12 +20,20 @@ import java.time.Duration;
 
 /** The requests of backups and restores, with one timeout and one bandwidth limit. Failures name their group. */
 public record GroupClient(KopraClient client, Duration timeout, RateLimiter byteLimiter) {
-    /** Returns whether the group has sent or received a message since it was created or its queues were restored. */
-    public static boolean usesQueues(KopraClient client, String groupId, Duration timeout) {
-        ReadRequest read =
-                createExport(ExportGroup.newBuilder().setOmitsContents(true)).build();
-        return parseChunk(callGroup(groupId, () -> client.executeRead(groupId, read, timeout)))
+    public GroupClient(KopraClient client, Duration timeout) {
+        this(client, timeout, RateLimiter.create(Double.POSITIVE_INFINITY));
+    }
+
+    /** Returns whether the group has sent or received a message. */
+    public boolean usesQueues(String groupId) {
+        return parseChunk(executeRead(
+                        groupId, createExport(ExportGroup.newBuilder().setOmitsContents(true))))
                 .getUsesQueues();
+    }
+
+    /** A resend appends an entry although it writes nothing. */
+    public void appendEmptyEntry(String groupId) {
+        executeCommit(groupId, CommitRequest.newBuilder().setIsResend(true).setWrites(Writes.getDefaultInstance()));
     }
 
     static ReadRequest.Builder createExport(ExportGroup.Builder query) {

@@ -7,13 +7,11 @@ import io.kopra.api.Shards;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.ChunkExtent;
-import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.CopyGroups;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.RestoreChunk;
-import io.kopra.api.proto.Writes;
 import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
@@ -123,11 +121,9 @@ public final class TaskExecutor {
         }
     }
 
-    /** Any entry deletes the before-images of an ended backup, and a resend appends one although it writes nothing. */
+    /** Any entry deletes the before-images of an ended backup. */
     private static BackupTaskResult releaseGroup(GroupClient client, GroupEntry entry) {
-        client.executeCommit(
-                entry.getGroupId(),
-                CommitRequest.newBuilder().setIsResend(true).setWrites(Writes.getDefaultInstance()));
+        client.appendEmptyEntry(entry.getGroupId());
         return BackupTaskResult.getDefaultInstance();
     }
 

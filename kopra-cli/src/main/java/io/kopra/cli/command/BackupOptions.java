@@ -13,6 +13,7 @@ import io.kopra.cli.framework.Terminal;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -47,6 +48,7 @@ final class BackupOptions {
 
     void checkOptions() {
         checkArgument((file == null) != (repository.location == null), "Pass either FILE or --repository LOCATION");
+        checkArgument(file == null || !Files.isDirectory(file), "%s is a directory; pass it as --repository", file);
         checkArgument(
                 megabytesPerSecond == null || megabytesPerSecond > 0,
                 "--rate must be positive, but is %s",

@@ -221,6 +221,21 @@ class BackupRestoreTest {
         assertThat(readRows("unrelated")).isEmpty();
     }
 
+    @Test
+    void keptGroupDeliversItsOutboxAfterTheRestore() throws InterruptedException {
+        cluster.runBackupCommand(0, "create", file);
+        GatedIncrement.gate = new CompletableFuture<>();
+        sendIncrement(client, "kept", "slow");
+        waitUntil(() -> GatedIncrement.gate.getNumberOfDependents() > 0);
+        sendIncrement(client, "kept", "slow");
+
+        cluster.runBackupCommand(0, "restore", file, "--all", "--other-groups", "keep");
+        GatedIncrement.gate.complete(null);
+
+        waitUntil(() -> isOutboxEmpty(client, "kept"));
+        assertThat(readCount(client, "slow")).isEqualTo(2);
+    }
+
     /** The first release wrote the file: "mailbox" has one row, "deleted" a dead letter, and "sender" sent it. */
     @Test
     void restoresAFileOfFormat1() throws Exception {

@@ -7,10 +7,12 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ObjectStore;
+import io.kopra.backup.task.SharedResources;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
@@ -18,7 +20,10 @@ import io.kopra.server.config.NodeConfig.NetworkConfig;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Runs an operator's backup tasks. Each is a client of this node, so it is admitted and throttled like any other. */
@@ -28,6 +33,13 @@ public final class BackupTasks {
     /** Most reads are local, so few hide their latency. */
     private static final int MAX_CONCURRENT_COPIES = 8;
 
+    private static final Executor IDLE_EXECUTOR =
+            CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, Thread::startVirtualThread);
+
+    private final SharedResources<ClientConfig, KopraClient> clients =
+            new SharedResources<>(KopraClient::new, KopraClient::close, IDLE_EXECUTOR);
+    private final SharedResources<RepositoryLocation, Repository> repositories = new SharedResources<>(
+            location -> new Repository(ObjectStore.openStore(location)), Repository::close, IDLE_EXECUTOR);
     private final NetworkConfig network;
     private final Supplier<ShardMap> shardMapReader;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_TASKS);
@@ -64,14 +76,14 @@ public final class BackupTasks {
     }
 
     private BackupTaskResult executeTask(BackupTask task) {
-        try (Repository repository = new Repository(ObjectStore.openStore(task.getLocation()));
-                KopraClient client = new KopraClient(createClientConfig())) {
+        return repositories.callWithResource(task.getLocation(), repository -> {
             if (!task.hasRelease()) {
                 // Fails if this node's directory is not the one that the command sees.
                 repository.readStartedManifest(task.getBackupId());
             }
-            return executor.get().executeTask(task, () -> repository, () -> client);
-        }
+            return clients.callWithResource(
+                    createClientConfig(), client -> executor.get().executeTask(task, () -> repository, () -> client));
+        });
     }
 
     private ClientConfig createClientConfig() {

@@ -30,6 +30,7 @@ import io.kopra.backup.task.GroupRestorer;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.transaction.StoredMessages;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
+import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.SeededRandom;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import io.kopra.verify.simulation.cluster.Violation;
@@ -102,6 +103,7 @@ final class BackupSimulation {
         }
 
         cluster.getScheduler().runFor(random.nextLong(durationNanos / 3));
+        withholdMapsFromOneMachine();
         Map<String, GroupChunk> backup = createBackup();
         restoreBackup(backup, /* isInterrupted= */ random.nextBoolean());
         pauseOperator();
@@ -110,6 +112,18 @@ final class BackupSimulation {
         cluster.getScheduler()
                 .runFor(Math.max(0, endNanos - cluster.getScheduler().getNowNanos()) + 4 * leaseNanos);
         return repeatUntilPresent(this::readSumIfIdle);
+    }
+
+    /** That machine goes on leading its groups without the backup's epoch, while other senders have it. */
+    private void withholdMapsFromOneMachine() {
+        Machine machine = random.drawElement(cluster.getMachines());
+        Runnable removeRule = cluster.getNetwork().addRule(transmission -> {
+            if (transmission.getReceiver().equals(machine)
+                    && transmission.getFrame().hasShardMap()) {
+                transmission.dropFrame();
+            }
+        });
+        cluster.getScheduler().scheduleAfter(random.nextLong(3 * leaseNanos), removeRule);
     }
 
     /** A third of the transfers pass through another account's handler. */
@@ -305,11 +319,21 @@ final class BackupSimulation {
                 return result.get();
             }
             cluster.getScheduler().runFor(leaseNanos / 4);
+            if (attemptCount == MAX_ATTEMPTS / 2) {
+                // The faults have ended. A disk that was lost during a move may need the operator's recovery.
+                new MembershipChecker(cluster).awaitSettledMap();
+            }
         }
+        List<String> waitingReasons = cluster.getMachines().stream()
+                .map(machine -> machine + ": "
+                        + (machine.getStatus() == null
+                                ? "down"
+                                : machine.getStatus().getWaitingReason()))
+                .toList();
         throw new Violation(
                 "backup progress",
-                "A step of the operator failed %d times. Last error: %s"
-                        .formatted(MAX_ATTEMPTS, lastError.getMessage()));
+                "A step of the operator failed %d times. Last error: %s. Nodes: %s"
+                        .formatted(MAX_ATTEMPTS, lastError.getMessage(), waitingReasons));
     }
 
     private void pauseOperator() {

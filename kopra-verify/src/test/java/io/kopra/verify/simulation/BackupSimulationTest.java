@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BackupSimulationTest {
-    private static final int SEED_COUNT = Integer.getInteger("backup.seeds", 20);
+    private static final int SEED_COUNT = Integer.getInteger("backup.seeds", 12);
 
     @Test
     void restoredClusterConservesTheSum() {

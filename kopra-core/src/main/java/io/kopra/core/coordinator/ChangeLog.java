@@ -18,6 +18,7 @@ import io.kopra.core.runtime.TicketQueue;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,13 +185,28 @@ public final class ChangeLog {
             }
             VoterSet voters = context.topology().findVoters(accept.shard());
             for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
-                int site = Integer.numberOfTrailingZeros(sites);
-                StoredLists lists =
-                        SiteSets.contains(accept.recipients().readerSites(), site) ? readerLists : backlogLists;
-                lists.addChange(voters.getMemberId(site), accept.toListedChange());
+                Peer peer = Objects.requireNonNull(voters.findPeer(Integer.numberOfTrailingZeros(sites)));
+                addStoredChange(peer, accept, sequence);
             }
         }
         storeLists(sequence);
+    }
+
+    /**
+     * A connected successor gets its changes with its grants, so that it can substitute at once. A disconnected one gets
+     * them in its backlog, so that they do not delay the leases for its own groups when it returns.
+     */
+    private void addStoredChange(Peer peer, RecentAccept accept, long sequence) {
+        boolean isSuccessor = SiteSets.contains(accept.recipients().successorSites(), peer.getSite());
+        if (SiteSets.contains(accept.recipients().readerSites(), peer.getSite())
+                || (isSuccessor && peer.isResponsive())) {
+            readerLists.addChange(peer.getMemberId(), accept.toListedChange());
+            return;
+        }
+        backlogLists.addChange(peer.getMemberId(), accept.toListedChange());
+        if (isSuccessor) {
+            backlogLists.setSuccessorSequence(peer.getMemberId(), sequence);
+        }
     }
 
     /** Returns the last batch before the first accept that a peer may still come to hold. */

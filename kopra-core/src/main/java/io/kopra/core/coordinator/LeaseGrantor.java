@@ -138,6 +138,7 @@ public final class LeaseGrantor {
 
     private void sendReply(Peer peer, LeaseReply.Builder reply) {
         reply.setBacklogSequence(changeLog.getBacklogLists().getLastSequence(peer.getMemberId()))
+                .setSuccessorBacklogSequence(changeLog.getBacklogLists().getSuccessorSequence(peer.getMemberId()))
                 .setTerms(context.terms().getDurableTable());
         NodeMessage message = NodeMessage.newBuilder().setLeaseReply(reply).build();
         context.runtime()

@@ -303,7 +303,7 @@ public final class LeaseHolder {
             grantor.hasFencedEarlierIncarnations = reply.getHasFencedEarlierIncarnations();
             grantor.terms = reply.getTerms();
             grantor.substitutedSites = reply.getSubstitutedSites();
-            grantor.backlogSequence = reply.getBacklogSequence();
+            grantor.backlogSequence = reply.getSuccessorBacklogSequence();
         }
         if (reply.getHasMore()) {
             requestLease(peer);

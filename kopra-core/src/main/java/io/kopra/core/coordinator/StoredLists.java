@@ -34,6 +34,7 @@ final class StoredLists {
     private static final class Range {
         long trimmedSequence;
         long lastSequence;
+        long successorSequence;
         long changeCount;
     }
 
@@ -77,6 +78,15 @@ final class StoredLists {
     /** Returns the sequence after which the store holds no list for the member. */
     long getLastSequence(int memberId) {
         return getRange(memberId).lastSequence;
+    }
+
+    /** Returns the sequence after which the member's lists have no change of a group whose successor it is. */
+    long getSuccessorSequence(int memberId) {
+        return getRange(memberId).successorSequence;
+    }
+
+    void setSuccessorSequence(int memberId, long sequence) {
+        getRange(memberId).successorSequence = sequence;
     }
 
     /** Reads the next page of the member's changes after {@code cursor}. */
@@ -127,6 +137,7 @@ final class StoredLists {
         return ranges.computeIfAbsent(memberId, _ -> {
             Range range = new Range();
             range.lastSequence = recoveredSequence;
+            range.successorSequence = recoveredSequence;
             return range;
         });
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which C, the successor of the groups of A, reads and leads them with no step for each group, or must not. */
@@ -53,10 +54,11 @@ class TakeoverScenarioTest {
 
     /** A lists nothing, so C depends on the lists of the followers, which leave the other full sites to the leader. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void successorFindsACommitThatItMissed(boolean receivesBacklog) {
+    @CsvSource({"true, false", "false, true", "false, false"})
+    void successorFindsACommitThatItMissed(boolean isConnected, boolean receivesBacklog) {
         connectClient(C);
-        Runnable allowAccepts = script.dropMessages(sent -> sent.receiverSite() == C);
+        Runnable allowAccepts =
+                !isConnected ? script.isolateSites(C) : script.dropMessages(sent -> sent.receiverSite() == C);
         Runnable allowBacklog = dropNodeMessages(
                 NodeMessage.KindCase.BACKLOG_PAGE, frame -> !receivesBacklog || frame.getSenderMemberId() == 1);
         Runnable allowRepair = dropRepairs();
@@ -71,6 +73,22 @@ class TakeoverScenarioTest {
         assertThat(read.awaitResponse().getPosition()).isGreaterThanOrEqualTo(2);
         List.of(allowBacklog, allowRepair, heal).forEach(Runnable::run);
         script.auditCluster();
+    }
+
+    /** Under overload a backlog keeps growing, and a successor that waited for all of it would add quorum reads. */
+    @Test
+    void connectedSuccessorSubstitutesWithoutReadingItsBacklog() {
+        script.createGroups(List.of("idle"));
+        connectClient(C);
+        dropNodeMessages(NodeMessage.KindCase.BACKLOG_PAGE, _ -> true);
+        Runnable allowAccepts = script.dropMessages(sent -> sent.receiverSite() == C);
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        script.isolateSites(A);
+        allowAccepts.run();
+        script.runFor(2 * LEASE_NANOS);
+
+        assertServedLocally(C, "idle");
     }
 
     /** A has heard of no term and goes on in its ballot, at voters that may have lost their memory. */

@@ -110,7 +110,7 @@ final class Inspector {
     }
 
     private ReplicaStatus.Builder describeReplica(Replica replica) {
-        Placement placement = replica.getState().getPlacement();
+        Placement placement = replica.getPlacement();
         Mark mark = replica.getMark();
         LongUnaryOperator toClientPosition = position ->
                 ClientPositions.computePosition(position, context.getShardOffset(replica), replica.getState());
@@ -146,7 +146,7 @@ final class Inspector {
             return List.of("This node does not vote in the group's shard");
         }
         List<String> problems = new ArrayList<>();
-        Placement placement = replica.getState().getPlacement();
+        Placement placement = replica.getPlacement();
         int liveSites = voters.getLiveSites();
         if (!voters.hasLiveMajority()) {
             problems.add("Writes and current reads are refused: only sites %s are reachable"

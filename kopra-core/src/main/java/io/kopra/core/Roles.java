@@ -230,7 +230,7 @@ final class Roles {
     }
 
     private void advanceOutbox(Replica replica) {
-        if (replica.getState().getOutboxMessageCount() > 0 && context.isLeading(replica)) {
+        if (WorkKind.OUTBOX.isIn(replica.getWorkKinds()) && context.isLeading(replica)) {
             outboxes.handleCommit(replica.getGroupId(), replica.getState());
         } else {
             outboxes.stopDelivery(replica.getGroupId());

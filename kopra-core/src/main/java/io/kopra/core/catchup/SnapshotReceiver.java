@@ -120,7 +120,7 @@ public final class SnapshotReceiver {
         VoterSet voters = context.getVoters(replica);
         int liveSites = SiteSets.remove(voters.getLiveSites(), context.getSite());
         int sources = liveSites & ~transfer.failedSites;
-        int rowSites = sources & Placements.getRowSites(replica.getState().getPlacement());
+        int rowSites = sources & Placements.getRowSites(replica.getPlacement());
         transfer.requestNanos = context.getNowNanos();
         if (sources == 0 || context.batches().isBacklogged() || context.isDiskFull()) {
             transfer.failedSites = 0;

@@ -35,7 +35,13 @@ public final class Topology {
 
     /** Replaces the map, and keeps the observations of peers that remain. */
     public void adoptShardMap(ShardMap newShardMap, long nowNanos) {
-        shardMap = newShardMap;
+        // Thousands of shards have a few distinct records, which stay in the processor's caches once they are shared.
+        Map<Shard, Shard> distinctRecords = new HashMap<>();
+        ShardMap.Builder builder = newShardMap.toBuilder().clearShards();
+        newShardMap
+                .getShardsList()
+                .forEach(record -> builder.addShards(distinctRecords.computeIfAbsent(record, _ -> record)));
+        shardMap = builder.build();
         membersById.clear();
         shardMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
         Map<Integer, Peer> previousPeers = peersById;

@@ -130,7 +130,7 @@ public final class LeaseHolder {
      * terms below that of {@code ballot}, and have listed all that they accepted from those for the replica's group.
      */
     public boolean hasFencingMajorityGrant(VoterSet voters, Replica replica, Ballot ballot) {
-        Placement placement = replica.getState().getPlacement();
+        Placement placement = replica.getPlacement();
         Predicate<TermTable> hasTerm = table ->
                 ShardTerms.findTerm(table, replica.getShard(), Ballots.getOriginSite(ballot)) >= ballot.getTerm();
         return isReaderOrSuccessor(placement)

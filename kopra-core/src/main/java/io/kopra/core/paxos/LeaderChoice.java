@@ -104,7 +104,7 @@ public final class LeaderChoice {
 
     /** A placement in the tail may never commit, and may name only sites that have no rows yet. */
     private static Placement getLeadingPlacement(Replica replica) {
-        Placement committed = replica.getState().getPlacement();
+        Placement committed = replica.getPlacement();
         return Placements.isAssigned(committed) ? committed : replica.getLatestPlacement();
     }
 

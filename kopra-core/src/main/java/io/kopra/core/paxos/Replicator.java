@@ -143,7 +143,7 @@ public final class Replicator {
             return 0;
         }
         VoterSet voters = context.getVoters(replica);
-        return Placements.getRowSites(replica.getState().getPlacement())
+        return Placements.getRowSites(replica.getPlacement())
                 & voters.getLiveSites()
                 & ~grantor.findCaughtUpSites(voters);
     }
@@ -330,7 +330,7 @@ public final class Replicator {
         for (int site = 0; site < appliedPositions.length; site++) {
             if (SiteSets.contains(liveSites, site)) {
                 position = Math.min(position, replication.votes.getAcceptedPosition(site));
-                if (Placements.isRowSite(replica.getState().getPlacement(), site)) {
+                if (Placements.isRowSite(replica.getPlacement(), site)) {
                     position = Math.min(position, Math.max(appliedPositions[site], replica.getStablePosition()));
                 }
             }
@@ -367,7 +367,7 @@ public final class Replicator {
         replication.progressNanos = context.getNowNanos();
         // Reads at a reader wait for this notice. Witnesses take it from the Settled message instead.
         Committed notice = new Committed(replica.getGroupId(), replication.ballot, position);
-        int rowSites = Placements.getRowSites(replica.getState().getPlacement());
+        int rowSites = Placements.getRowSites(replica.getPlacement());
         context.messenger().sendToSites(context.getVoters(replica), otherReaders, Lane.LIVE, notice);
         context.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
     }

@@ -43,7 +43,7 @@ public final class Retention {
     }
 
     private void dropRowsIfDemoted(Replica replica) {
-        Placement placement = replica.getState().getPlacement();
+        Placement placement = replica.getPlacement();
         if (replica.hasRows()
                 && !Placements.isRowSite(placement, context.getSite())
                 && replica.getStablePosition() >= placement.getReplicaChangePosition()) {
@@ -84,14 +84,12 @@ public final class Retention {
     }
 
     private boolean isFullReplica(Replica replica) {
-        return replica.hasRows() && Placements.isRowSite(replica.getState().getPlacement(), context.getSite());
+        return replica.hasRows() && Placements.isRowSite(replica.getPlacement(), context.getSite());
     }
 
     /** Like {@link #queryApplied(Replica)}, unless the full replicas at {@code readySites} are too few to decide. */
     public void queryAppliedIfDecidable(Replica replica, VoterSet voters, int readySites) {
-        if (SiteSets.countSites(
-                        readySites & Placements.getRowSites(replica.getState().getPlacement()))
-                >= voters.getMajority()) {
+        if (SiteSets.countSites(readySites & Placements.getRowSites(replica.getPlacement())) >= voters.getMajority()) {
             queryApplied(replica);
         }
     }
@@ -110,8 +108,7 @@ public final class Retention {
             }
             GroupMessage query =
                     context.createMessage(replica).setAppliedQuery(appliedQuery).build();
-            context.sendLazily(
-                    replica, sites & Placements.getRowSites(replica.getState().getPlacement()), query);
+            context.sendLazily(replica, sites & Placements.getRowSites(replica.getPlacement()), query);
             // The replies add up on the heap, so an eviction between two of them would lose the earlier one.
             replica.addPin();
             context.runtime().timers().scheduleAfter(context.getIntervals().getRetryNanos(), replica::removePin);
@@ -137,7 +134,7 @@ public final class Retention {
 
     long computeStablePosition(Replica replica, VoterSet voters) {
         long[] positions = getAppliedPositions(replica, voters);
-        Placement placement = replica.getState().getPlacement();
+        Placement placement = replica.getPlacement();
         long majorityPosition = Quorums.selectMajorityValue(positions);
         long lowestPosition = majorityPosition;
         for (int site = 0; site < positions.length; site++) {

@@ -75,9 +75,7 @@ public final class CurrentReads {
         return replica.hasRows()
                 && context.runtime().settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
                 && leases.coversRequest(
-                        voters,
-                        replica.getState().getPlacement(),
-                        call.getOrigin().clockEvidence());
+                        voters, replica.getPlacement(), call.getOrigin().clockEvidence());
     }
 
     /** Returns whether grants that permitted a local read under {@code previous} also do under {@code current}. */
@@ -113,7 +111,7 @@ public final class CurrentReads {
             startQuery(replica, voters, waiter);
         } else {
             waiter.barrier = barrier;
-            waiter.localPlacement = replica.getState().getPlacement();
+            waiter.localPlacement = replica.getPlacement();
             repairIfStuck(replica, waiter);
         }
     }
@@ -231,7 +229,7 @@ public final class CurrentReads {
         }
         if (waiter.localPlacement != null) {
             // Commits after this position have not waited for this site unless it is a reader or a substitute here.
-            if (!isStillLocalReader(waiter.localPlacement, replica.getState().getPlacement())) {
+            if (!isStillLocalReader(waiter.localPlacement, replica.getPlacement())) {
                 startQuery(replica, voters, waiter);
                 return false;
             }

@@ -70,7 +70,7 @@ public final class ReadService {
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
             executeRead(replica, call);
         } else if (consistency == Consistency.SNAPSHOT) {
-            forwarder.forwardToFullSite(call, voters, replica.getState().getPlacement());
+            forwarder.forwardToFullSite(call, voters, replica.getPlacement());
         } else {
             serveCurrentRead(replica, voters, call);
         }

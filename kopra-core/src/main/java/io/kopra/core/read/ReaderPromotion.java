@@ -53,7 +53,7 @@ public final class ReaderPromotion {
 
     /** Called for a read that this node cannot serve from its leases. {@code leaderSite} should lead the group. */
     void promoteIfUseful(Replica replica, VoterSet voters, int leaderSite) {
-        Placement placement = replica.getState().getPlacement();
+        Placement placement = replica.getPlacement();
         if (!Placements.isAssigned(placement)
                 || SiteSets.contains(replica.getLatestPlacement().getReaderSites(), context.getSite())
                 || context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {

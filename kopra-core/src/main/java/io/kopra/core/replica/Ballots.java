@@ -11,7 +11,16 @@ public final class Ballots {
     /** The terms of an origin belong to the sites in turn, from the origin on. No cluster has more sites than this. */
     static final int TERM_ROTATION = 8;
 
+    private static final InternTable<Ballot> SHARED = new InternTable<>();
+
     private Ballots() {}
+
+    static Ballot internBallot(Ballot ballot) {
+        return SHARED.internValue(
+                ballot,
+                ((ballot.getRound() * 31 + ballot.getTerm()) * 31 + ballot.getIncarnation()) * 1021
+                        + ballot.getMemberId());
+    }
 
     /** Returns the site that won the ballot's round by {@code Prepare}. */
     public static int getOriginSite(Ballot ballot) {

@@ -8,7 +8,15 @@ public final class Placements {
     /** A failed home or successor keeps its role in a group until it lacks so many entries, each of which every voter lists. */
     public static final int MAX_LISTED_ENTRIES = 4;
 
+    private static final InternTable<Placement> SHARED = new InternTable<>();
+
     private Placements() {}
+
+    static Placement internPlacement(Placement placement) {
+        return SHARED.internValue(
+                placement,
+                (placement.getHomeSite() * 256 + placement.getFullSites()) * 256 + placement.getReaderSites());
+    }
 
     /** Returns false for the placement at position 0, which has no home, rows or readers yet. */
     public static boolean isAssigned(Placement placement) {

@@ -45,8 +45,10 @@ public final class Replica {
     private final int site;
     private @Nullable ByteString groupKey;
 
-    /** The result of {@link #computeWorkKinds} after the latest change. */
+    // Derived from the fields below, so that most messages touch no other object of the group.
     private int workKinds;
+    private Placement placement = Placement.getDefaultInstance();
+    private Placement latestPlacement = placement;
 
     public ActiveGroups.@Nullable Slot firstSlot;
 
@@ -154,9 +156,14 @@ public final class Replica {
         return position == commitPosition ? state : getEntry(position).getState();
     }
 
+    /** Returns the placement of {@link #getState}. */
+    public Placement getPlacement() {
+        return placement;
+    }
+
     /** Returns the placement at the end of the log. */
     public Placement getLatestPlacement() {
-        return getStateAt(lastPosition).getPlacement();
+        return latestPlacement;
     }
 
     public boolean hasRows() {
@@ -164,7 +171,7 @@ public final class Replica {
     }
 
     public boolean needsRows() {
-        return !hasRows && Placements.isRowSite(state.getPlacement(), site);
+        return !hasRows && Placements.isRowSite(placement, site);
     }
 
     public boolean hasTail() {
@@ -276,7 +283,7 @@ public final class Replica {
         if (mark != null || needsRows()) {
             return kinds | WorkKind.BEHIND.getMask();
         }
-        Placement placement = state.getPlacement();
+
         if (promisedBallot.getSite() != site && placement.getHomeSite() == site && Placements.isAssigned(placement)) {
             kinds |= WorkKind.NON_PREFERRED_LEADER.getMask();
         }
@@ -314,7 +321,7 @@ public final class Replica {
             skipEntries(record.getSkip());
         }
         if (record.hasInstalledState()) {
-            state = record.getInstalledState();
+            setState(record.getInstalledState());
             hasRows = true;
         }
         for (int index = 0; index < record.getLearnedEntriesCount(); index++) {
@@ -351,12 +358,21 @@ public final class Replica {
         if (mark != null && accountsFor(mark.getBallot(), mark.getPosition())) {
             mark = null;
         }
+
+        latestPlacement = hasTail() && heapEntries != null
+                ? Placements.internPlacement(getEntry(lastPosition).getState().getPlacement())
+                : placement;
         workKinds = computeWorkKinds();
+    }
+
+    void setState(GroupState newState) {
+        state = newState;
+        placement = Placements.internPlacement(newState.getPlacement());
     }
 
     private void raisePromise(Ballot ballot) {
         if (Ballots.isHigher(ballot, promisedBallot)) {
-            promisedBallot = ballot;
+            promisedBallot = Ballots.internBallot(ballot);
         }
     }
 
@@ -409,8 +425,8 @@ public final class Replica {
     private void commitNextEntry(Effector effector) {
         Entry entry = getEntry(commitPosition + 1);
         commitPosition++;
-        state = entry.getState();
-        if (commitPosition == 1 && !Placements.isRowSite(state.getPlacement(), site)) {
+        setState(entry.getState());
+        if (commitPosition == 1 && !Placements.isRowSite(placement, site)) {
             hasRows = false;
         }
         if (hasRows && !entry.getEffects().isEmpty()) {
@@ -425,7 +441,7 @@ public final class Replica {
         }
         dropHeapEntries(skip.getPosition());
         hasRows = false;
-        state = skip.getState();
+        setState(skip.getState());
         lastPosition = Math.max(lastPosition, skip.getPosition());
         commitPosition = skip.getPosition();
         stablePosition = commitPosition;

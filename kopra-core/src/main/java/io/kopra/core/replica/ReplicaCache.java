@@ -331,7 +331,7 @@ public final class ReplicaCache {
 
     private static boolean hasFinishedWrite(Replica replica) {
         // The leader removes readers and promoted sites by the hints in Activity, which an eviction loses.
-        Placement placement = replica.state.getPlacement();
+        Placement placement = replica.getPlacement();
         return replica.dirtySequence != 0
                 && placement.getPromotedSites() == 0
                 && SiteSets.countSites(placement.getReaderSites()) <= 1

@@ -28,6 +28,7 @@ public final class ReplicaCodec {
         if (replica.hasTail()) {
             replica.heapEntries =
                     loadEntries(snapshot, groupKey, replica.commitPosition + 1, replica.lastPosition, Long.MAX_VALUE);
+            replica.finishChange();
         }
         return replica;
     }
@@ -36,12 +37,12 @@ public final class ReplicaCodec {
     static Replica decodeReplica(GroupHeader header, String groupId, int shard, int site) {
         Replica replica = new Replica(groupId, shard, site);
         replica.lastSequence = header.getSequence();
-        replica.acceptedBallot = header.getAcceptedBallot();
-        replica.promisedBallot = getPromisedBallot(header);
+        replica.acceptedBallot = Ballots.internBallot(header.getAcceptedBallot());
+        replica.promisedBallot = header.hasPromisedBallot() ? header.getPromisedBallot() : replica.acceptedBallot;
         replica.lastPosition = header.getLastPosition();
         replica.commitPosition = header.getCommitPosition();
         replica.stablePosition = header.getStablePosition();
-        replica.state = header.getState();
+        replica.setState(header.getState());
         replica.hasRows = !header.getLacksRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();

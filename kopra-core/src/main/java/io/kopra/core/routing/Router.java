@@ -72,7 +72,7 @@ public final class Router {
 
     /** A witness does not get every entry, so it passes a watch to the nearest full site. */
     private void routeWatch(Replica replica, VoterSet voters, PendingCall call) {
-        Placement placement = replica.getState().getPlacement();
+        Placement placement = replica.getPlacement();
         if (!Placements.isAssigned(placement) || Placements.isRowSite(placement, context.getSite())) {
             watches.serveWatch(replica, voters, call);
         } else if (voters.hasLiveMajority()) {

@@ -91,7 +91,7 @@ public final class Scrubber {
         if (voters == null || comparisons.findState(replica) != null) {
             return;
         }
-        int sites = Placements.getRowSites(replica.getState().getPlacement()) & voters.getLiveSites();
+        int sites = Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites();
         int leaderSite = replica.getPromisedBallot().getSite();
         int askingSite = SiteSets.contains(sites, leaderSite) ? leaderSite : Integer.numberOfTrailingZeros(sites);
         if (askingSite == context.getSite() && SiteSets.countSites(sites) > 1) {

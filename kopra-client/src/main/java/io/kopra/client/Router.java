@@ -21,12 +21,20 @@ final class Router {
     private static final Comparator<NodeEndpoint> NEAREST_FIRST =
             Comparator.comparingLong(NodeEndpoint::getRoundTripNanos);
 
-    /** The nodes of one shard: in the client's site, and elsewhere. */
-    record Route(List<NodeEndpoint> localEndpoints, List<NodeEndpoint> remoteEndpoints) {
+    /** The nodes of one shard: the voters in the client's site and elsewhere, and the members that are copying it. */
+    record Route(
+            List<NodeEndpoint> localEndpoints,
+            List<NodeEndpoint> remoteEndpoints,
+            List<NodeEndpoint> joiningEndpoints) {
+        /** Joining members only forward. They are used if every voter is suspected, since no other node could send a newer map. */
         List<NodeEndpoint> sortByPreference() {
             List<NodeEndpoint> endpoints = new ArrayList<>(remoteEndpoints);
             endpoints.sort(NEAREST_FIRST);
             endpoints.addAll(0, localEndpoints);
+            if (!joiningEndpoints.isEmpty()
+                    && endpoints.stream().allMatch(endpoint -> endpoint.getSuspicionCause() != null)) {
+                endpoints.addAll(joiningEndpoints);
+            }
             return endpoints;
         }
     }
@@ -40,7 +48,7 @@ final class Router {
     Router(ClientConfig config, Function<String, NodeEndpoint> endpointFactory) {
         this.site = config.site();
         this.endpointFactory = endpointFactory;
-        Route seedRoute = new Route(new ArrayList<>(), new ArrayList<>());
+        Route seedRoute = new Route(new ArrayList<>(), new ArrayList<>(), List.of());
         config.seeds()
                 .forEach((seedSite, addresses) ->
                         addresses.forEach(address -> addEndpoint(seedRoute, seedSite, address)));
@@ -73,11 +81,14 @@ final class Router {
         newMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
         List<Route> routes = new ArrayList<>();
         for (Shard shard : newMap.getShardsList()) {
-            Route route = new Route(new ArrayList<>(1), new ArrayList<>(shard.getMemberIdsCount()));
+            Route route = new Route(new ArrayList<>(1), new ArrayList<>(shard.getMemberIdsCount()), new ArrayList<>());
             for (int siteIndex = 0; siteIndex < shard.getMemberIdsCount(); siteIndex++) {
                 Member member = membersById.get(shard.getMemberIds(siteIndex));
                 if (member != null && (shard.getJoiningSites() & (1 << siteIndex)) == 0) {
                     addEndpoint(route, newMap.getSites(siteIndex).getName(), member.getAddress());
+                } else if (member != null) {
+                    route.joiningEndpoints.add(
+                            endpointsByAddress.computeIfAbsent(member.getAddress(), endpointFactory));
                 }
             }
             routes.add(route);

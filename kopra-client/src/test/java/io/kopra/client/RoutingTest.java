@@ -55,6 +55,16 @@ class RoutingTest extends FakeClusterFixture {
     }
 
     @Test
+    void usesAJoiningMemberWhenNoVoterIsReachable() {
+        publishShardMap(1, nodes, 0b101);
+        waitUntilRoutedTo(nodes.get(1));
+
+        nodes.get(1).close();
+        nodes.get(2).close();
+        waitUntilRoutedTo(home);
+    }
+
+    @Test
     void namesItsFirstClusterAlsoToTheNodesOfAnother() {
         publishShardMap(1, nodes, 0);
         home.shardMap = home.shardMap.toBuilder().setClusterId("first").build();

@@ -82,7 +82,7 @@ public final class RequestValidator {
         validateNestedMessage(message, 1);
     }
 
-    static void checkTotals(long mutationCount, long receiverCount, long byteCount) {
+    public static void checkTotals(long mutationCount, long receiverCount, long byteCount) {
         checkLimit("Mutation count", mutationCount, Limits.MAX_MUTATIONS);
         checkLimit("Message count", receiverCount, Limits.MAX_MESSAGES);
         checkLimit("Transaction size in bytes", byteCount, Limits.MAX_TRANSACTION_BYTES);

@@ -2,9 +2,7 @@ package io.kopra.core.read;
 
 import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.KopraException;
-import io.kopra.api.Limits;
 import io.kopra.api.proto.Query;
-import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Response;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeJobException;
@@ -71,8 +69,7 @@ final class ReadJob {
     /** Runs on a worker. */
     ReadJob executeQueries(RowView rows) {
         try {
-            response = createResponse(
-                    QueryExecutor.executeQueries(getQueries(), state, new MeteredReader(rows, largePermit)));
+            response = createResponse(new MeteredReader(rows, largePermit));
         } catch (KopraException e) {
             response = header.toBuilder().setError(e.getError()).build();
         } catch (LargeJobException _) {
@@ -105,14 +102,14 @@ final class ReadJob {
      * The objects of a small row take over ten times its encoded size, which is what a connection counts. So a client
      * gets many rows as fields that are already encoded, which makes no difference on the wire.
      */
-    private Response createResponse(List<QueryResult> results) {
-        if (!largePermit.isHeld()
-                || call.getCall().getConnectionId() == 0
-                || results.stream().mapToInt(QueryResult::getRowsCount).sum() <= Limits.DEFAULT_PAGE_ROWS) {
-            return header.toBuilder().addAllResults(results).build();
+    private Response createResponse(MeteredReader rows) {
+        if (call.getCall().getConnectionId() == 0 || !QueryExecutor.mayReturnManyRows(getQueries())) {
+            return header.toBuilder()
+                    .addAllResults(QueryExecutor.executeQueries(getQueries(), state, rows))
+                    .build();
         }
         UnknownFieldSet.Field.Builder encodedResults = UnknownFieldSet.Field.newBuilder();
-        results.forEach(result -> encodedResults.addLengthDelimited(result.toByteString()));
+        QueryExecutor.encodeResults(getQueries(), state, rows).forEach(encodedResults::addLengthDelimited);
         return header.toBuilder()
                 .setUnknownFields(UnknownFieldSet.newBuilder()
                         .addField(Response.RESULTS_FIELD_NUMBER, encodedResults.build())

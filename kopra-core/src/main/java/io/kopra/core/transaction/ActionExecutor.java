@@ -88,7 +88,11 @@ final class ActionExecutor {
     }
 
     private static ByteString applyResult(ActionResult actionResult, Authority authority, EntryBuilder entry) {
-        Writes writes = actionResult.writes();
+        applyWrites(actionResult.writes(), authority, entry);
+        return actionResult.result();
+    }
+
+    static void applyWrites(Writes writes, Authority authority, EntryBuilder entry) {
         RowSpace userSpace = RowSpace.getUserSpace(entry.getContext().state());
         for (Mutation mutation : writes.getMutationsList()) {
             entry.addMutation(userSpace.encodeMutation(mutation));
@@ -99,6 +103,5 @@ final class ActionExecutor {
         if (writes.getMutationsCount() > 0 || writes.getMessagesCount() > 0) {
             entry.getState().setIsDeleted(false);
         }
-        return actionResult.result();
     }
 }

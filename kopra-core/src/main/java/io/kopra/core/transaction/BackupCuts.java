@@ -75,19 +75,19 @@ public final class BackupCuts {
      */
     static Evaluation.Append preserveCut(Evaluation.Append append, EvaluationContext context) {
         GroupCut cut = context.state().getCut();
-        Effects.Builder effects = append.effects().toBuilder();
+        Effects.Builder effects = append.decodeEffects().toBuilder();
         if (cut.getEpoch() == 0) {
             effects.addMutations(RowSpace.BEFORE_IMAGES.createRangeDelete(KeyRanges.ALL_KEYS));
             return new Evaluation.Append(
                     append.response(),
-                    effects.build(),
+                    effects.build().toByteString(),
                     append.state().toBuilder().clearCut().build());
         }
         if (cut.getPosition() == 0) {
             return append;
         }
         BackupCuts collector = new BackupCuts(context);
-        boolean isComplete = append.effects().getMutationsList().stream().allMatch(collector::trySaveRows);
+        boolean isComplete = effects.getMutationsList().stream().allMatch(collector::trySaveRows);
         if (collector.savedRows.isEmpty()) {
             return append;
         }
@@ -101,7 +101,7 @@ public final class BackupCuts {
                 isComplete
                         ? append.response()
                         : Response.newBuilder().setError(SAVING_ROWS).build(),
-                effects.build(),
+                effects.build().toByteString(),
                 state.build());
     }
 

@@ -1,6 +1,7 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
@@ -13,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class EntryBuilder {
     private static final int POSITION_BITS = 48;
 
+    /** Further mutations are encoded early, so that no garbage collection finds many alive. */
+    private static final int MAX_DECODED_MUTATIONS = 1_000;
+
     private final EvaluationContext context;
     private final Effects.Builder effects = Effects.newBuilder();
     private final GroupState.Builder state;
+    private ByteString earlierEffects = ByteString.EMPTY;
 
     EntryBuilder(EvaluationContext context) {
         this.context = context;
@@ -59,6 +64,10 @@ final class EntryBuilder {
     }
 
     void addMutation(Mutation storedMutation) {
+        if (effects.getMutationsCount() == MAX_DECODED_MUTATIONS) {
+            earlierEffects = earlierEffects.concat(effects.build().toByteString());
+            effects.clear();
+        }
         effects.addMutations(storedMutation);
     }
 
@@ -67,7 +76,12 @@ final class EntryBuilder {
     }
 
     Evaluation.Append buildAppend(Response response) {
-        Evaluation.Append append = new Evaluation.Append(response, effects.build(), state.build());
+        ByteString encodedEffects = effects.build().toByteString();
+        if (!earlierEffects.isEmpty()) {
+            encodedEffects = UnsafeByteOperations.unsafeWrap(
+                    earlierEffects.concat(encodedEffects).toByteArray());
+        }
+        Evaluation.Append append = new Evaluation.Append(response, encodedEffects, state.build());
         return state.hasCut() ? BackupCuts.preserveCut(append, context) : append;
     }
 }

@@ -10,6 +10,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Step;
+import io.kopra.api.proto.Writes;
 import io.kopra.core.NodeSettings;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
@@ -76,7 +77,10 @@ public final class Evaluator {
         return switch (commit.getActionCase()) {
             case WRITES ->
                 commit.getWrites().getMessagesCount() == 0
-                        && commit.getWrites().getMutationsList().stream().noneMatch(Mutation::hasPut);
+                        && commit.getWrites().getMutationsList().stream().noneMatch(Mutation::hasPut)
+                        && call.getEncodedWritesList().stream()
+                                .flatMap(chunk -> decodeWrites(chunk).getMutationsList().stream())
+                                .noneMatch(Mutation::hasPut);
             case CONDITIONAL_WRITE ->
                 Stream.concat(
                                 commit.getConditionalWrite().getStepsList().stream(),
@@ -92,6 +96,7 @@ public final class Evaluator {
     public static boolean isShort(Call call, GroupState state) {
         CommitRequest commit = call.getRequest().getCommit();
         return commit.hasWrites()
+                && call.getEncodedWritesCount() == 0
                 && !state.hasCut()
                 && commit.getWrites().getMessagesCount() == 0
                 && commit.getWrites().getMutationsCount() <= MAX_SHORT_MUTATIONS
@@ -106,6 +111,10 @@ public final class Evaluator {
         return commit.hasProcedureCall()
                 || commit.hasResolveDeadLetter()
                 || call.getDelivery().getMessage().hasProcedureCall();
+    }
+
+    private static Writes decodeWrites(ByteString chunk) {
+        return StoredMessages.parseMessage(Writes.parser(), chunk);
     }
 
     private static boolean isDeleteStep(Step step) {
@@ -158,6 +167,10 @@ public final class Evaluator {
                 String groupId = call.getRequest().getGroupId();
                 ByteString result =
                         actionExecutor.executeCommit(commit, groupId, Authorities.getAuthority(call), entry);
+                for (int index = 0; index < call.getEncodedWritesCount(); index++) {
+                    ActionExecutor.applyWrites(
+                            decodeWrites(call.getEncodedWrites(index)), Authorities.getAuthority(call), entry);
+                }
                 response.setResult(result);
             } catch (KopraException exception) {
                 entry = new EntryBuilder(context);

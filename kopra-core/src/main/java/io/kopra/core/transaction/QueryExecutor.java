@@ -3,6 +3,7 @@ package io.kopra.core.transaction;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.PageBuilder;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
@@ -39,12 +40,43 @@ public final class QueryExecutor {
             };
             results.add(result);
             encodedBytes += result.hasValue() ? result.getValue().size() : result.getSerializedSize();
-            // One page is always returned, so that a dead letter of the largest size can be read.
-            if (queries.size() > 1) {
-                Limits.checkLimit("Read result size in bytes", encodedBytes, Limits.MAX_READ_BYTES);
-            }
+            checkResultSize(queries, encodedBytes);
         }
         return results;
+    }
+
+    /** Returns whether the scans of {@code queries} may return more rows than one default page. */
+    public static boolean mayReturnManyRows(List<Query> queries) {
+        long rowCount = 0;
+        for (Query query : queries) {
+            rowCount += query.hasScan() ? PageBuilder.computeRowLimit(query.getScan()) : 0;
+        }
+        return rowCount > Limits.DEFAULT_PAGE_ROWS;
+    }
+
+    /** Like {@link #executeQueries}, but returns each result encoded, and never holds many rows as objects. */
+    public static List<ByteString> encodeResults(List<Query> queries, GroupState state, RowReader allRowSpaces) {
+        RowReader userRows = new RowSpaceReader(RowSpace.getUserSpace(state), allRowSpaces);
+        List<ByteString> results = new ArrayList<>(queries.size());
+        long encodedBytes = 0;
+        for (Query query : queries) {
+            results.add(
+                    query.hasScan()
+                            ? EncodedPages.scanRows(userRows, query.getScan())
+                            : executeQueries(List.of(query), state, allRowSpaces)
+                                    .getFirst()
+                                    .toByteString());
+            encodedBytes += results.getLast().size();
+            checkResultSize(queries, encodedBytes);
+        }
+        return results;
+    }
+
+    /** One page is always returned, so that a dead letter of the largest size can be read. */
+    private static void checkResultSize(List<Query> queries, long encodedBytes) {
+        if (queries.size() > 1) {
+            Limits.checkLimit("Read result size in bytes", encodedBytes, Limits.MAX_READ_BYTES);
+        }
     }
 
     public static QueryResult getRow(ByteString key, RowReader userRows) {

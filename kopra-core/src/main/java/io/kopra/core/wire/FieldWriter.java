@@ -16,7 +16,7 @@ public final class FieldWriter {
 
     private static final int CHUNK_BYTES = 4096;
 
-    private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private SharingBuffer buffer = new SharingBuffer();
     private CodedOutputStream output = CodedOutputStream.newInstance(buffer, CHUNK_BYTES);
     private int takenByteCount;
 
@@ -78,18 +78,43 @@ public final class FieldWriter {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        byte[] bytes = buffer.toByteArray();
-        buffer.reset();
-        if (bytes.length > MAX_RETAINED_BYTES) {
-            buffer = new ByteArrayOutputStream();
+        ByteString bytes = buffer.takeBytes();
+        if (bytes.size() > MAX_RETAINED_BYTES) {
+            buffer = new SharingBuffer();
             output = CodedOutputStream.newInstance(buffer, CHUNK_BYTES);
         }
         takenByteCount = output.getTotalBytesWritten();
-        return UnsafeByteOperations.unsafeWrap(bytes);
+        return bytes;
     }
 
     /** The stream's total may overflow, which leaves this difference correct. */
     public int getByteCount() {
         return output.getTotalBytesWritten() - takenByteCount;
+    }
+
+    /**
+     * Refers to a large array instead of copying it, which took the event loop tens of milliseconds for a 16 MiB entry.
+     * An array that is larger than the encoder's own chunk belongs to an immutable field of a message.
+     */
+    private static final class SharingBuffer extends ByteArrayOutputStream {
+        private static final int MIN_SHARED_BYTES = 16 * CHUNK_BYTES;
+
+        private ByteString earlierBytes = ByteString.EMPTY;
+
+        @Override
+        public synchronized void write(byte[] bytes, int offset, int length) {
+            if (length < MIN_SHARED_BYTES) {
+                super.write(bytes, offset, length);
+            } else {
+                earlierBytes = takeBytes().concat(UnsafeByteOperations.unsafeWrap(bytes, offset, length));
+            }
+        }
+
+        ByteString takeBytes() {
+            ByteString bytes = earlierBytes.concat(UnsafeByteOperations.unsafeWrap(toByteArray()));
+            earlierBytes = ByteString.EMPTY;
+            reset();
+            return bytes;
+        }
     }
 }

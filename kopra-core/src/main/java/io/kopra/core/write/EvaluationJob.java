@@ -2,6 +2,7 @@ package io.kopra.core.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.environment.ThreadClock;
@@ -9,7 +10,6 @@ import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.Call;
-import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.RowOverlay;
@@ -140,13 +140,10 @@ final class EvaluationJob {
                 ? evaluator.evaluateCall(call, context)
                 : evaluator.refuseCall(call, context, input.refusal());
         return switch (evaluation) {
-            case Evaluation.Append(Response response, Effects effects, GroupState state) ->
+            case Evaluation.Append(Response response, ByteString effects, GroupState state) ->
                 new Result(
                         response,
-                        Entry.newBuilder()
-                                .setState(state)
-                                .setEffects(effects.toByteString())
-                                .build());
+                        Entry.newBuilder().setState(state).setEffects(effects).build());
             case Evaluation.Answer(Response response) -> new Result(response, null);
         };
     }

@@ -84,8 +84,8 @@ public final class TestGroup implements RowReader {
 
     public Response applyEvaluation(Evaluation evaluation) {
         if (evaluation instanceof Evaluation.Append append) {
-            append.effects().getMutationsList().forEach(storedRows::applyMutation);
-            log.add(append.effects());
+            append.decodeEffects().getMutationsList().forEach(storedRows::applyMutation);
+            log.add(append.decodeEffects());
             state = append.state();
         }
         return evaluation.response();

@@ -13,6 +13,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
+import io.kopra.core.proto.Call;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -28,6 +29,9 @@ final class RequestDecoder {
 
     /** Allows ten fields for each mutation of the largest transaction. */
     static final int MAX_FIELDS = 10 * Limits.MAX_MUTATIONS;
+
+    /** The mutations of a request with more fields stay encoded. */
+    private static final int MAX_DECODED_FIELDS = 20_000;
 
     private static final int MAX_DEPTH = 64;
     private static final int HEAP_BYTES_PER_FIELD = 48;
@@ -128,6 +132,17 @@ final class RequestDecoder {
     /** Returns the part of {@link #measureHeapBytes} that a request of typical shape and the same size would not need. */
     int getExpansionBytes() {
         return Math.max(0, fieldCount - TYPICAL_FIELD_COUNT) * HEAP_BYTES_PER_FIELD;
+    }
+
+    /** Throws {@link KopraException} if the request is malformed. */
+    Call.Builder decodeCall() {
+        try {
+            return fieldCount > MAX_DECODED_FIELDS
+                    ? new MutationExtractor(bytes, offset, length).decodeCall(PARSER)
+                    : Call.newBuilder().setRequest(decodeRequest());
+        } catch (IOException e) {
+            throw createMalformedException("request", e);
+        }
     }
 
     /** Throws {@link KopraException} if the request is malformed. */

@@ -134,7 +134,7 @@ public final class RequestQueue {
                 if (decoder.getSentNanos() != 0) {
                     recordTimestamp(decoder.getSentNanos());
                 }
-                addCall(decoder.decodeRequest(), heapBytes, decoder.getExpansionBytes());
+                addCall(decoder.decodeCall(), heapBytes, decoder.getExpansionBytes());
                 return null;
             } catch (KopraException e) {
                 return createRefusal(decoder.getRequestId(), e.getError());
@@ -147,7 +147,7 @@ public final class RequestQueue {
             if (isDraining) {
                 return createRefusal(request.getRequestId(), STOPPING);
             }
-            addCall(request, 0, 0);
+            addCall(Call.newBuilder().setRequest(request), 0, 0);
             return null;
         }
 
@@ -184,10 +184,8 @@ public final class RequestQueue {
             return !isOnLoop && queuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
         }
 
-        private void addCall(Request request, long heapBytes, int expansionBytes) {
-            calls.add(Call.newBuilder()
-                    .setRequest(request)
-                    .setExpansionBytes(expansionBytes)
+        private void addCall(Call.Builder call, long heapBytes, int expansionBytes) {
+            calls.add(call.setExpansionBytes(expansionBytes)
                     .setClockEvidence(clockEvidence)
                     .setConnectionId(connection.getId())
                     .setGroupPrefix(identity.groupPrefix())

@@ -1,17 +1,23 @@
 package io.kopra.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
+import io.kopra.api.Key;
 import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Writes;
+import io.kopra.core.proto.Call;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -55,6 +61,37 @@ class RequestDecoderTest {
             }
         }
         assertThat(decodedCount).isStrictlyBetween(0, caseCount);
+    }
+
+    @Test
+    void validatesManyMutationsAndLeavesThemEncoded() throws IOException {
+        Request.Builder request = Request.newBuilder().setGroupId("group").setSentNanos(5);
+        Writes.Builder writes = request.getCommitBuilder().setBasePosition(3).getWritesBuilder();
+        writes.addMessages(QueueMessage.newBuilder().addReceiverGroupIds("receiver"));
+        for (int index = 0; index < Limits.MAX_MUTATIONS; index++) {
+            writes.addMutations(Mutations.createDelete(Key.fromElements(index).bytes()));
+        }
+
+        Call.Builder call = decodeCall(request);
+        Writes.Builder decodedWrites =
+                call.getRequestBuilder().getCommitBuilder().getWritesBuilder();
+        assertThat(decodedWrites.getMutationsCount()).isZero();
+        for (ByteString chunk : call.getEncodedWritesList()) {
+            decodedWrites.mergeFrom(chunk);
+        }
+        assertThat(call.getRequest()).isEqualTo(request.build());
+
+        writes.addMutations(writes.getMutations(0));
+        assertThatThrownBy(() -> decodeCall(request)).hasMessageContaining("above the limit of 100000");
+        writes.setMutations(0, Mutation.getDefaultInstance());
+        assertThatThrownBy(() -> decodeCall(request)).hasMessageContaining("INVALID_REQUEST");
+    }
+
+    private static Call.Builder decodeCall(Request.Builder request) {
+        RequestDecoder decoder =
+                RequestDecoder.readRequest(request.build().toByteString().newInput());
+        assertThat(decoder.measureHeapBytes()).isPositive();
+        return decoder.decodeCall();
     }
 
     private static List<Request> decodeBatch(byte[] bytes) {

@@ -42,6 +42,9 @@ public final class Replicator {
         /** The entry whose time to a majority is being measured, or 0. */
         long timedPosition;
 
+        /** The last entry that was proposed with no tail, or 0, and when. */
+        long sampledPosition;
+
         long timedNanos;
         /** The witnesses that get no messages. Once empty, it stays so. */
         int skippedSites;
@@ -124,6 +127,7 @@ public final class Replicator {
             replication.progressNanos = context.getNowNanos();
             replication.timedNanos = replication.progressNanos;
             replication.timedPosition = lacksLongLog ? 0 : firstPosition;
+            replication.sampledPosition = replication.timedPosition;
         }
         RecipientSites recipients =
                 computeRecipients(replica, replica.getLastPosition(), entries, replication.skippedSites);
@@ -306,6 +310,12 @@ public final class Replicator {
         if (replication != null && Ballots.isSame(replication.ballot, accepted.ballot())) {
             replication.votes.recordAccepted(
                     site, accepted, accepted.grantLeftMicros().isEmpty() ? 0 : clocks.getLeaseNanos());
+            if (replication.skippedSites == 0
+                    && accepted.position() == replication.sampledPosition
+                    && accepted.position() > 0) {
+                skipping.recordVoteDelay(
+                        context.getVoters(replica), site, context.getNowNanos() - replication.timedNanos);
+            }
             if (replication.timedPosition != 0
                     && replication.votes.getMajorityPosition() >= replication.timedPosition) {
                 long roundTripNanos = context.getVoters(replica).getRoundTripMicros(context.getSite(), site) * 1000L;

@@ -61,6 +61,14 @@ final class WitnessSkipping {
                 intervals.getRetryNanos());
     }
 
+    /** Keeps a late site late while its votes would still cause a hedge, so that no write has to find that out. */
+    void recordVoteDelay(VoterSet voters, int site, long delayNanos) {
+        if (context.getNowNanos() < lateUntilNanos[site]
+                && delayNanos > computeHedgeDelayNanos(voters, SiteSets.of(site))) {
+            markLate(SiteSets.of(site));
+        }
+    }
+
     /** Notes that {@code sites} have caused a hedge, so that the next entries do not wait for them. */
     void markLate(int sites) {
         for (int site = 0; site < lateUntilNanos.length; site++) {

@@ -94,3 +94,17 @@ Against one real node and one process that imitated 999, with the CLI on two bus
 2.9, 2.3 and 2.7 s after; and 2.0, 1.4 and 1.8 s with the cache. The output was identical. The imitation answered its batches at once, so
 only the real node's batch was on the path: 0.55 to 0.65 s, and 1.1 s the first time, when the command took 4.2 s. This has not been measured on
 1,000 real nodes.
+
+## A restarted node's clients
+
+A client went back to its own site's node as soon as that answered a probe, with all its traffic. The node was still starting, and then
+interpreting. `SlowStart` now allows four requests in flight there, doubles that each second from the first result, and sends the rest to
+the next site. A share of the traffic that rises with time was the alternative. A limit adapts to how slow the node is, and never diverts a
+quiet client. Many clients can still add up to a flood, since each has its own limit.
+
+`mail` at 6,000 a second, c1 killed and restarted; one run each, on a busy machine whose load differed:
+
+| | Worst second's p99 at site c, once the node listened | Seconds under 95% in budget from then on |
+|---|---|---|
+| Before | 1,425 ms | 7 |
+| Slow start | 279 ms | 2 |

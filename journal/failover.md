@@ -65,3 +65,14 @@ unless it has a trained cache ([cold-start.md](cold-start.md)).
   third is needed. The rest is the neighbor's users, whom the workload sends to this one site.
 - Not built: asking only the nearest majority for a read, and leaving the farther witness out during an outage. The first saves one reply in
   three. The second would make a second failure cost a fetch for every group.
+
+## A slow voter
+
+A hedge marked a site as late for 1 s. Then the next writes waited for it again, and hedged again. Now each vote that would have caused a hedge
+renews the mark. In the simulator, with syncs of up to 100 ms at one full site, 250 writes in 10 s had 20 hedges before and none after.
+
+Not built: moving leadership and reads away from a slow node. With 50 ms syncs, its reads are in budget where they are, and would miss it
+35 ms away. With too little CPU, its clients would still pass through it, so the client would have to move too. And a rule that sheds the
+busiest node's load onto its neighbor could spread an overload.
+
+[takeover.md](takeover.md) removes the elections and the reads that ask a majority.

@@ -84,7 +84,7 @@ work at the moment when the successor is busiest, which is what limits the recov
   sees such an entry at one voter and a rival at another cannot tell which was chosen. That needs Fast Paxos's larger quorums.
 - **One promise for all groups of the failed node.** The successor would need a ballot directly above the failed leader's, which is
   a new ballot format. The failed node may be alive, so its ballots would have to stay refused for good, and it would lose its own
-  cheap return. The latency budget already allows this round trip, so I did not take that risk.
+  cheap return. The latency budget already allows this round trip, so I did not take that risk. [takeover.md](takeover.md) builds it after all.
 
 ## The time until `mail` is back in its budget
 

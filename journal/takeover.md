@@ -31,7 +31,8 @@ The hand-back is the same step: the home starts its next term. A site that runs 
 
 ### Substitutes: reading without a placement change
 
-- A placement names a **successor**: the full site nearest to the home. Every voter lists to it what it misses, in its backlog.
+- A placement names a **successor**: the full site nearest to the home. Every voter lists to it what it misses: with its grants, or in its
+  backlog while it is down.
 - A node that misses a site's replies asks for grants as that site's **substitute**. Such a grant also lists the recent accepts of the groups
   that the site reads and whose successor the holder is. It counts once the holder has read its backlog as far as the grant says.
 - With a majority of those, the successor follows the local read rule of a reader.
@@ -40,3 +41,60 @@ The hand-back is the same step: the home starts its next term. A site that runs 
 
 Nothing of this is durable, and nothing is revoked: the successor stops asking, and its grants end. The home stays a reader of its idle
 groups, with no grants and so with no delay. When it returns, it reads them locally as soon as it has its leases.
+
+### Who starts a term
+
+The nearest site to a suspected origin does, unless another peer still has a link to that origin. The origin does when it has had a majority
+for a lease duration. A node that has just been cut off or paused does neither, since it suspects everybody.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One ballot for the shard, above every group's | It is also above a rival's finished `Prepare`, so voters would have to list every group that they have promised to another site. The model's `BALLOT_ABOVE_RIVALS` breaks agreement in 11 steps. With terms, the rival is higher |
+| `Prepare` and `Accept` in one message | Needs Fast Paxos's recovery ([first-write.md](first-write.md)) |
+| Overwrite whatever the leases do not show | Agreement would depend on clocks |
+| The successor as a permanent reader | Every commit would list to it and wait for it, and its failure would stall its neighbors' groups |
+| A durable reader record for the shard | Needs a revocation, a wait, and a copy at each join. A grant ends by itself |
+| Terms by member, not by shard | One node's shards have different successors, which would compete |
+
+## The model
+
+`TakeoverModel` has one group, and any delay, loss or repetition of an accept. H is the home's ballot, T the takeover, B the hand-back, and
+R a rival's election in the same round. Every search below finished with no violation.
+
+| Voters | Ballots | Positions | Reads | A voter is replaced | States |
+|---|---|---|---|---|---|
+| 3 | H, T, R (the quick test) | 1 | Yes | | 197,337 |
+| 3 | H, T, R | 2 | Yes | | 6,086,701 |
+| 3 | H, T, R | 1 | Yes | Yes | 930,448 |
+| 3 | H, T, B | 1 | Yes | | 25,411,634 |
+| 3 | H, T, B | 1 | | Yes | 1,543,077 |
+| 3 | H, T, B, R | 1 | | | 5,445,779 |
+| 3 | H, R, and a second round with its takeover | 1 | | | 104,915 |
+| 5 | H, T | 1 | Yes | | 2,968,459 |
+
+H, T, B and R with a replacement did not finish. The first model let an election outlive its epoch, and found that bug in itself. All 14 faulty
+variants are caught. A fifteenth, which takes the round from the promise, showed no violation with three voters and was left to
+`RestartScenarioTest`. Not modeled: incarnations, placement changes, the delay of a lease reply, and a disk's rollback. The simulator has those.
+
+Fifteen builds of the real code each lacked one clause. `TakeoverScenarioTest` first caught nine, and the other six after I had rewritten
+it. Three of those had passed because the group got its mark another way, once from the test's own first read.
+
+## What went wrong
+
+- **A repeated `Accept` named too few substitutes.** A vote covers the voter's whole log, but took the successors from the message, which may be
+  older than a placement change. For readers that was harmless, since no report means "wait". For a substitute it means "no grant". Found by
+  reading; a voter now ignores an `Accept` that a later one has overtaken.
+- **Two candidates committed nothing.** If they cannot hear each other, one must outwait the substitute, and the other the reader that the first
+  has added. In three of four timings no write was answered in 10 s. A leader in a contest now proposes no readers: 24 to 616 of 1,000 writes
+  were answered in that time ([election-contests.md](election-contests.md)).
+- **One node's suspicion deposed a healthy home** in all its groups. Hence the rule about links.
+- **Under overload the substitute asked a majority for every read,** up to 12,000 a second. All that it had missed went to its backlog, which
+  kept growing, so its latest grant never counted. A responsive successor now gets those changes with its grants. In an overloaded run at half
+  that rate it then asked for at most 11 a second.
+
+## What it costs
+
+Followers no longer leave the successor to the leader's list, and a failed home stays a reader. So every voter lists each entry that one
+of those two misses. A group drops the site at the fifth such entry, which bounds the lists.

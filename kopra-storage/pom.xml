@@ -3,10 +3,11 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.2.0</version></parent>
   <artifactId>kopra-storage</artifactId>
-  <description>Write-ahead log and RocksDB store</description>
+  <description>Write-ahead log and group store</description>
 
   <dependencies>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.8.1</version><classifier>linux64</classifier></dependency>
+    <dependency><groupId>io.airlift</groupId><artifactId>aircompressor</artifactId><version>2.0.3</version></dependency>
   </dependencies>
 </project>

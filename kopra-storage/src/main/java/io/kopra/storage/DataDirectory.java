@@ -153,6 +153,10 @@ public final class DataDirectory implements Closeable {
         return createDataSubdirectory("store");
     }
 
+    Path createPagesDirectory() throws IOException {
+        return createDataSubdirectory("pages");
+    }
+
     private Path createDataSubdirectory(String name) throws IOException {
         Path dataPath = path.resolve(DATA_DIRECTORY);
         Path subdirectory = DurableFiles.createDirectories(dataPath.resolve(name));

@@ -3,43 +3,40 @@ package io.kopra.storage;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.storage.rows.RocksLibrary;
-import io.kopra.storage.rows.RocksStore;
+import io.kopra.storage.groupstore.GroupStore;
 import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The production storage: a WAL and a RocksDB store in a {@link DataDirectory}. */
+/** The production storage: a WAL and a {@link GroupStore} in a {@link DataDirectory}. */
 public final class DiskStorage implements Storage, Closeable {
-    private static final Duration RECLAMATION_INTERVAL = Duration.ofSeconds(5);
-
-    /** The pause after a reclamation pass is at least this many times as long as the pass, unless the disk is full. */
-    private static final int RECLAMATION_PAUSE_FACTOR = 4;
+    private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(250);
 
     /** These threads mostly wait for the disk, so their number does not follow the processor count. */
     private static final int REPLAY_THREAD_COUNT = 16;
 
-    private final RocksStore store;
+    private final LocalStore store;
     private final StorageEngine engine;
     private final DiskSpaceMonitor diskSpace;
     private final StoragePipeline pipeline;
     private final BallastFile ballast;
-    private final Thread reclamationThread;
-    private final CountDownLatch closeSignal = new CountDownLatch(1);
+    private final Thread checkpointThread;
+    private final Eraser eraser;
+    private @Nullable Thread erasureThread;
 
     private DiskStorage(
-            RocksStore store,
+            LocalStore store,
             StorageEngine engine,
             DiskSpaceMonitor diskSpace,
             StoragePipeline pipeline,
@@ -49,7 +46,8 @@ public final class DiskStorage implements Storage, Closeable {
         this.diskSpace = diskSpace;
         this.pipeline = pipeline;
         this.ballast = ballast;
-        this.reclamationThread = pipeline.createThread("kopra-space-reclamation", this::reclaimSpace);
+        this.checkpointThread = pipeline.createThread("kopra-checkpoint", this::runCheckpoints);
+        this.eraser = new Eraser(engine, store, pipeline::isRunning);
     }
 
     /**
@@ -69,23 +67,27 @@ public final class DiskStorage implements Storage, Closeable {
             throws IOException {
         BallastFile ballast = new BallastFile(directory);
         ballast.releaseIfNeeded(Files.getFileStore(directory.getPath()).getUsableSpace());
-        RocksLibrary.loadLibrary(directory.getPath());
-        Path storeDirectory = directory.createStoreDirectory();
-        RocksStore store = RocksStore.open(storeDirectory, settings.memoryBytes());
+        AtomicReference<Consumer<Throwable>> readFailureListener = new AtomicReference<>(_ -> {});
+        LocalStore store = LocalStore.open(
+                directory,
+                settings.memoryBytes(),
+                failure -> readFailureListener.get().accept(failure));
         try {
             DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(
-                    new FreeSpaceEstimator(store, storeDirectory, settings.diskReserveBytes()),
+                    new FreeSpaceEstimator(
+                            store.index(), directory.createStoreDirectory(), settings.diskReserveBytes()),
                     settings.diskReserveBytes());
             diskSpace.refreshState();
             StorageEngine engine = StorageEngine.open(
                     new LocalWalDirectory(directory.createWalDirectory(), settings.usesDirectIo()),
-                    store,
+                    store.groups(),
                     settings.wal(),
                     new SecureRandom().nextLong());
             StoragePipeline pipeline = new StoragePipeline(engine, diskSpace, loopExecutor, fatalErrorHandler);
-            store.setReadFailureListener(pipeline::reportFailure);
+            readFailureListener.set(pipeline::reportFailure);
             return new DiskStorage(store, engine, diskSpace, pipeline, ballast);
         } catch (IOException | RuntimeException e) {
+            store.groups().abandonWrites();
             store.close();
             throw e;
         }
@@ -96,22 +98,34 @@ public final class DiskStorage implements Storage, Closeable {
         try (ExecutorService executor = Executors.newFixedThreadPool(REPLAY_THREAD_COUNT)) {
             long lastSequence = engine.replayWal(replayer, executor);
             pipeline.startThreads();
-            reclamationThread.start();
+            checkpointThread.start();
             return lastSequence;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot replay the WAL: " + e.getMessage(), e);
         }
     }
 
-    private void reclaimSpace() throws IOException, InterruptedException {
-        long passNanos = 0;
-        while (!closeSignal.await(
-                RECLAMATION_INTERVAL.toNanos() + passNanos * (isDiskFull() ? 1 : RECLAMATION_PAUSE_FACTOR),
-                TimeUnit.NANOSECONDS)) {
+    /**
+     * Starts the periodic erasure of deleted data. Called once, after {@link #replayWal}.
+     *
+     * @param writeBack submits batches after which recovery needs no earlier one, and runs its argument once they are written
+     */
+    public void startErasures(Consumer<Runnable> writeBack) {
+        erasureThread = pipeline.createThread("kopra-erasure", () -> eraser.runPasses(writeBack));
+        erasureThread.start();
+    }
+
+    /** Completes when no file has data that the written batches have deleted or replaced. It rewrites the whole store. */
+    public CompletableFuture<Void> eraseDeletedData() {
+        return eraser.requestErasure();
+    }
+
+    private void runCheckpoints() throws IOException, InterruptedException {
+        while (pipeline.isRunning()) {
+            store.groups().runMaintenance(isDiskFull());
+            store.index().closeIdleIterators();
             ballast.restoreIfPossible(diskSpace.getFreeBytes());
-            long startNanos = System.nanoTime();
-            store.reclaimSpace(isDiskFull());
-            passNanos = System.nanoTime() - startNanos;
+            store.groups().awaitMaintenance(CHECKPOINT_POLL_INTERVAL);
         }
     }
 
@@ -122,7 +136,7 @@ public final class DiskStorage implements Storage, Closeable {
 
     @Override
     public StoreSnapshot acquireSnapshot() {
-        return store.acquireSnapshot();
+        return store.groups().acquireSnapshot();
     }
 
     @Override
@@ -147,16 +161,23 @@ public final class DiskStorage implements Storage, Closeable {
      */
     @Override
     public void close() throws IOException {
-        closeSignal.countDown();
-        store.cancelReclamation();
         try {
             pipeline.stopThreads();
-            reclamationThread.join();
+            store.groups().requestFlush(); // Wakes the thread.
+            checkpointThread.join();
+            if (erasureThread != null) {
+                eraser.wakeThread();
+                erasureThread.join();
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("Interrupted while the storage threads were stopping", e);
         }
-        store.close();
-        engine.close();
+        if (pipeline.hasFailed() || checkpointThread.getState() == Thread.State.NEW) {
+            store.groups().abandonWrites();
+        }
+        try (engine) {
+            store.close();
+        }
     }
 }

@@ -1,6 +1,6 @@
 package io.kopra.storage;
 
-import io.kopra.storage.rows.RocksStore;
+import io.kopra.storage.rocks.RocksIndex;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -8,15 +8,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** Measures the disk space that would still be free at the peak of the store's largest compaction. */
+/** Measures the disk space that would still be free at the peak of the index's largest compaction. */
 final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
-    private final RocksStore store;
+    private final RocksIndex index;
     private final Path storeDirectory;
     private final FileStore disk;
     private final long reserveBytes;
 
-    FreeSpaceEstimator(RocksStore store, Path storeDirectory, long reserveBytes) throws IOException {
-        this.store = store;
+    FreeSpaceEstimator(RocksIndex index, Path storeDirectory, long reserveBytes) throws IOException {
+        this.index = index;
         this.storeDirectory = storeDirectory;
         this.disk = Files.getFileStore(storeDirectory);
         this.reserveBytes = reserveBytes;
@@ -24,11 +24,11 @@ final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
 
     @Override
     public long measureFreeBytes() throws IOException {
-        RocksStore.DiskUsage usage = store.measureDiskUsage();
-        long freeBytes = disk.getUsableSpace() - usage.compactionBytes();
+        long liveBytes = index.measureLiveBytes();
+        long freeBytes = disk.getUsableSpace() - liveBytes;
         // A running compaction has taken part of its space already. Listing the files matters only near the limit.
         if (freeBytes / 2 < reserveBytes) {
-            freeBytes += Math.clamp(measureDirectoryBytes() - usage.liveBytes(), 0, usage.compactionBytes());
+            freeBytes += Math.clamp(measureDirectoryBytes() - liveBytes, 0, liveBytes);
         }
         return Math.max(0, freeBytes);
     }

@@ -1,8 +1,8 @@
 package io.kopra.storage;
 
 import io.kopra.core.environment.StoreWrite;
-import io.kopra.storage.rows.OrderedStore;
-import io.kopra.storage.rows.StoreProgress;
+import io.kopra.storage.groupstore.OrderedStore;
+import io.kopra.storage.groupstore.StoreProgress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

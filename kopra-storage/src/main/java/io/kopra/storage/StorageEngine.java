@@ -4,8 +4,8 @@ import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.Storage.BatchReplayer;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
-import io.kopra.storage.rows.OrderedStore;
-import io.kopra.storage.rows.StoreProgress;
+import io.kopra.storage.groupstore.OrderedStore;
+import io.kopra.storage.groupstore.StoreProgress;
 import io.kopra.storage.wal.WalDirectory;
 import io.kopra.storage.wal.WalSettings;
 import io.kopra.storage.wal.WriteAheadLog;
@@ -136,6 +136,15 @@ public final class StorageEngine implements Closeable {
     /** Returns the size of the WAL segments that recovery may need. */
     public long computeLiveWalBytes() {
         return wal.computeLiveBytes();
+    }
+
+    /** See {@link WriteAheadLog#expireSegments}. Any thread may call this. */
+    void expireWalSegments() {
+        wal.expireSegments();
+    }
+
+    boolean hasExpiredWalSegments() {
+        return wal.hasExpiredSegments();
     }
 
     long getWrittenWalBytes() {

@@ -100,7 +100,11 @@ final class StoragePipeline {
         return unwrittenBatchCount.get();
     }
 
-    private boolean isRunning() {
+    boolean hasFailed() {
+        return hasFailed.get();
+    }
+
+    boolean isRunning() {
         return !isStopping && !hasFailed.get();
     }
 

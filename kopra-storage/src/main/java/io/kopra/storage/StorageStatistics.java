@@ -1,6 +1,6 @@
 package io.kopra.storage;
 
-import io.kopra.storage.rows.StoreStatistics;
+import io.kopra.storage.groupstore.StoreStatistics;
 
 /**
  * Measurements for metrics. The components of {@code walCounters} are totals since the storage was opened.

@@ -3,9 +3,13 @@ package io.kopra.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.proto.WalBatch;
 import io.kopra.storage.wal.WalSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,7 +102,7 @@ class DiskStorageTest {
     void reportsCorruptRowFileAtReadAndStartsEmptyAfterSettingAside() throws Exception {
         writeBatches(100, 10_000, 0);
         storage.close();
-        Path rowFile = findLargestTableFile();
+        Path rowFile = findLargestSegment();
         byte[] bytes = Files.readAllBytes(rowFile);
         bytes[bytes.length / 2] ^= 1;
         Files.write(rowFile, bytes);
@@ -120,8 +125,27 @@ class DiskStorageTest {
     void reportsMissingRowFileAtOpen() throws Exception {
         writeBatches(10, 10_000, 0);
         storage.close();
-        Files.delete(findLargestTableFile());
+        Files.delete(findLargestSegment());
         assertThatThrownBy(this::openStorage).isInstanceOf(DataDamageException.class);
+    }
+
+    @Test
+    void erasesDeletedDataFromEveryFile() throws Exception {
+        ByteString key = TestBatches.createKey(3);
+        ByteString secret = TestBatches.createValue(3, 100);
+        writeBatches(20, 100, 5);
+        submitWrites(() -> {}, new StoreWrite.Put(Table.ENTRIES, key, secret));
+        storage.close();
+        assertThat(listDirectoriesWith(secret)).containsOnly("wal", "pages", "store");
+
+        openStorage();
+        storage.startErasures(this::submitWrites);
+        submitWrites(() -> {}, new StoreWrite.Delete(Table.ROWS, key), new StoreWrite.Delete(Table.ENTRIES, key));
+        storage.eraseDeletedData().get();
+        storage.close();
+        assertThat(listDirectoriesWith(secret)).isEmpty();
+        openStorage();
+        assertThat(readRow(4)).isEqualTo(TestBatches.createValue(4, 100));
     }
 
     @Test
@@ -155,17 +179,36 @@ class DiskStorageTest {
         pendingCallbacks.await();
     }
 
+    private void submitWrites(Runnable onWritten, StoreWrite... writes) {
+        lastSequence++;
+        storage.submitBatch(
+                new StorageBatch(lastSequence, WalBatch.getDefaultInstance(), List.of(writes), lastSequence + 1),
+                () -> {},
+                onWritten);
+    }
+
+    private List<String> listDirectoriesWith(ByteString content) throws IOException {
+        List<String> names = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(path.resolve("data"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (Bytes.indexOf(Files.readAllBytes(file), content.toByteArray()) >= 0) {
+                    names.add(file.getParent().getFileName().toString());
+                }
+            }
+        }
+        return names;
+    }
+
     private ByteString readRow(long sequence) {
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             return snapshot.getValue(Table.ROWS, TestBatches.createKey(sequence));
         }
     }
 
-    private Path findLargestTableFile() throws IOException {
-        Path storePath = directory.createStoreDirectory();
-        return DurableFiles.listNames(storePath).stream()
-                .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
-                .map(storePath::resolve)
+    private Path findLargestSegment() throws IOException {
+        Path pagesPath = directory.createPagesDirectory();
+        return DurableFiles.listNames(pagesPath).stream()
+                .map(pagesPath::resolve)
                 .max(Comparator.comparingLong(file -> file.toFile().length()))
                 .orElseThrow();
     }

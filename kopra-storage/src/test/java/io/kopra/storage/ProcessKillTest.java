@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
-import io.kopra.storage.rows.RocksLibrary;
-import io.kopra.storage.rows.RocksStore;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,11 +31,10 @@ class ProcessKillTest {
         for (int batchCount : new int[] {1, 700, 400}) {
             syncedSequence = runAndKillWriter(dataPath, temporaryPath, syncedSequence + batchCount);
             try (DataDirectory directory = DataDirectory.open(dataPath)) {
-                RocksLibrary.loadLibrary(path);
-                try (RocksStore store =
-                        RocksStore.open(directory.createStoreDirectory(), StorageSettings.MIN_MEMORY_BYTES)) {
+                try (LocalStore store = LocalStore.open(directory, StorageSettings.MIN_MEMORY_BYTES, _ -> {})) {
                     checkPrefix(
-                            store.acquireSnapshot(), store.readFlushedProgress().appliedSequence());
+                            store.groups().acquireSnapshot(),
+                            store.groups().readFlushedProgress().appliedSequence());
                 }
             }
         }

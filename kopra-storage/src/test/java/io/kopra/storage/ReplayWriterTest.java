@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
-import io.kopra.storage.rows.StoreProgress;
+import io.kopra.storage.groupstore.StoreProgress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.kopra.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.core.environment.StoreWrite;
-import io.kopra.storage.rows.StoreProgress;
+import io.kopra.storage.groupstore.StoreProgress;
 import io.kopra.storage.wal.WalSettings;
 import java.io.IOException;
 import java.util.List;

@@ -4,7 +4,7 @@ package io.kopra.core.environment;
 public enum Table {
     /** One small header for each group, read by point lookup. */
     HEADERS,
-    /** The rows of all groups, by shard, group and key. */
+    /** The rows of all groups, by shard, group and key. A scan stays in one group, and a range delete in one or covers whole shards. */
     ROWS,
     /** Log entries that outlive the WAL, by shard, group and position. Most are deleted soon. */
     ENTRIES,

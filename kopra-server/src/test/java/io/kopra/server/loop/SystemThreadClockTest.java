@@ -11,6 +11,7 @@ import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.environment.ThreadClock;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.replica.StoreKeys;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.storage.DataDirectory;
 import io.kopra.storage.DiskStorage;
@@ -66,7 +67,7 @@ class SystemThreadClockTest {
 
     @Test
     void attributesAWaitInsideTheStoreToTheNode(@TempDir Path path) throws Exception {
-        ByteString key = ByteString.copyFromUtf8("key");
+        ByteString key = StoreKeys.createGroupKey(0, "group");
         NodeConfig.StorageConfig config = new NodeConfig.StorageConfig(path, 16 << 20, 0, false);
         try (DataDirectory directory = DataDirectory.open(path);
                 DiskStorage storage = DiskStorage.open(directory, config.createSettings(0), Runnable::run, _ -> {})) {

@@ -5,13 +5,13 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable direct buffer with the alignment that direct I/O needs. */
-final class BlockBuffer implements AutoCloseable {
+public final class BlockBuffer implements AutoCloseable {
     private static final int MAX_RETAINED_BYTES = 8 << 20;
 
     private ByteBuffer retainedBuffer = allocateBlocks(WalFile.BLOCK_BYTES);
     private @Nullable Arena oversizeArena;
 
-    static ByteBuffer allocateBlocks(int sizeBytes) {
+    public static ByteBuffer allocateBlocks(int sizeBytes) {
         return ByteBuffer.allocateDirect(sizeBytes + WalFile.BLOCK_BYTES)
                 .alignedSlice(WalFile.BLOCK_BYTES)
                 .slice(0, sizeBytes);

@@ -23,10 +23,21 @@ public final class LocalWalDirectory implements WalDirectory {
 
     private final Path path;
     private final boolean usesDirectIo;
+    private final boolean evictsOnOpen;
 
     public LocalWalDirectory(Path path, boolean usesDirectIo) {
+        this(path, usesDirectIo, !usesDirectIo);
+    }
+
+    private LocalWalDirectory(Path path, boolean usesDirectIo, boolean evictsOnOpen) {
         this.path = path;
         this.usesDirectIo = usesDirectIo;
+        this.evictsOnOpen = evictsOnOpen;
+    }
+
+    /** Returns a directory for files that are read only after a successful sync, so that the page cache is valid. */
+    public static LocalWalDirectory createForSyncedFiles(Path path) {
+        return new LocalWalDirectory(path, false, false);
     }
 
     @Override
@@ -37,7 +48,7 @@ public final class LocalWalDirectory implements WalDirectory {
     @Override
     public WalFile openFile(String name) throws IOException {
         Path file = path.resolve(name);
-        if (!usesDirectIo && Files.exists(file)) {
+        if (evictsOnOpen && Files.exists(file)) {
             // After a failed fsync, Linux keeps the unwritten pages readable and marks them clean.
             PageCache.evictFile(file);
         }
@@ -79,11 +90,13 @@ public final class LocalWalDirectory implements WalDirectory {
     /** Java reports ENOSPC only as localized text. */
     private IOException classifyAllocationFailure(IOException failure) {
         if (isDescriptorShortage(failure)) {
-            return new DiskFullException("No file descriptor for the WAL in " + path, failure);
+            return new DiskFullException("No file descriptor for a file in " + path, failure);
         }
         // Unlike a FileStore, a File needs no descriptor for this.
-        return Files.isDirectory(path) && path.toFile().getUsableSpace() < FULL_DISK_BYTES
-                ? new DiskFullException("No disk space for the WAL in " + path, failure)
+        boolean isFull = Files.isDirectory(path) && path.toFile().getUsableSpace() < FULL_DISK_BYTES;
+        // Another failed writer may have freed its space since.
+        return isFull || String.valueOf(failure.getMessage()).contains("No space left on device")
+                ? new DiskFullException("No disk space for a file in " + path, failure)
                 : failure;
     }
 
@@ -109,7 +122,7 @@ public final class LocalWalDirectory implements WalDirectory {
             long endOffset = offset + target.remaining();
             while (target.hasRemaining()) {
                 if (channel.read(target, endOffset - target.remaining()) < 0) {
-                    throw new EOFException("A WAL file in %s ends before offset %d".formatted(path, endOffset));
+                    throw new EOFException("A file in %s ends before offset %d".formatted(path, endOffset));
                 }
             }
         }

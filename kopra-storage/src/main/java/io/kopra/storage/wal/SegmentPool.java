@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,10 @@ final class SegmentPool implements Closeable {
     private final List<Segment> allSegments = new ArrayList<>();
     private final List<Segment> spareSegments = new ArrayList<>();
     private final List<LiveSegment> liveSegments = new ArrayList<>();
+
+    /** Segments that are deleted rather than reused, because they may hold data that must be erased. */
+    private final Set<Segment> expiredSegments = ConcurrentHashMap.newKeySet();
+
     private long lastFileNumber;
 
     SegmentPool(WalDirectory directory, WalSettings settings) {
@@ -66,9 +72,30 @@ final class SegmentPool implements Closeable {
         return segment != null ? segment : createSegment(Math.max(frameBytes, computeNextSegmentBytes()));
     }
 
+    /** Removes and returns a spare to continue in, if {@code segment} has expired and a spare is ready. */
+    @Nullable
+    Segment pollReplacement(Segment segment, int frameBytes) {
+        return expiredSegments.isEmpty() || !expiredSegments.contains(segment) ? null : pollSpare(frameBytes);
+    }
+
+    synchronized void expireSegments() {
+        expiredSegments.addAll(allSegments);
+    }
+
+    boolean hasExpiredSegments() {
+        return !expiredSegments.isEmpty();
+    }
+
+    private synchronized List<Segment> removeExpiredSpares() {
+        List<Segment> expired =
+                spareSegments.stream().filter(expiredSegments::contains).toList();
+        spareSegments.removeAll(expired);
+        return expired;
+    }
+
     private synchronized @Nullable Segment pollSpare(int frameBytes) {
         Segment segment = spareSegments.stream()
-                .filter(spare -> spare.sizeBytes() >= frameBytes)
+                .filter(spare -> spare.sizeBytes() >= frameBytes && !expiredSegments.contains(spare))
                 .max(Comparator.comparingLong(Segment::sizeBytes))
                 .orElse(null);
         spareSegments.remove(segment);
@@ -77,6 +104,9 @@ final class SegmentPool implements Closeable {
 
     /** Creates a spare if the next rotation would otherwise have to. */
     void prepareSpare() throws IOException {
+        for (Segment expired : removeExpiredSpares()) {
+            deleteSegment(expired);
+        }
         long sizeBytes = computeNextSegmentBytes();
         if (computeSpareBytes() < sizeBytes) {
             addSpare(createSegment(sizeBytes));
@@ -153,6 +183,7 @@ final class SegmentPool implements Closeable {
         }
         segment.file().close();
         directory.deleteFile(segment.name());
+        expiredSegments.remove(segment);
     }
 
     @Override

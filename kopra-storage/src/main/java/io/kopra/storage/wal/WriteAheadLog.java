@@ -97,6 +97,9 @@ public final class WriteAheadLog implements Closeable {
         if (segment == null || start.offset() + frameBytes > segment.sizeBytes()) {
             segment = pool.takeSpare(frameBytes);
             start = start.moveToSegment(segment);
+        } else if (pool.pollReplacement(segment, frameBytes) instanceof Segment replacement) {
+            segment = replacement;
+            start = start.moveToSegment(segment);
         }
         syncedEnd = null;
         try (buffer) {
@@ -166,6 +169,15 @@ public final class WriteAheadLog implements Closeable {
     /** Reuses the segments below {@code redoSequence}, which must be durable in the store. */
     public void releaseSegments(long redoSequence) throws IOException {
         pool.releaseSegments(redoSequence);
+    }
+
+    /** Makes the log leave all present segments as soon as it can, and delete them rather than reuse them. */
+    public void expireSegments() {
+        pool.expireSegments();
+    }
+
+    public boolean hasExpiredSegments() {
+        return pool.hasExpiredSegments();
     }
 
     /** Creates the next segment ahead of time, so that an append does not have to. */

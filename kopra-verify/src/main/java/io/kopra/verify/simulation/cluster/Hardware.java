@@ -7,7 +7,7 @@ import io.kopra.core.environment.HeapDiskProof;
 public final class Hardware {
     public final SimulatedClock clock;
     public final SimulatedDisk disk;
-    public final SimulatedStore store = new SimulatedStore();
+    public final SimulatedStore store;
     DiskProof proof = new HeapDiskProof();
 
     /** Stops the event loop. Clocks keep running. */
@@ -27,6 +27,7 @@ public final class Hardware {
 
     Hardware(Scheduler scheduler, SeededRandom random, Runnable beforeDiskOperation) {
         clock = new SimulatedClock(scheduler);
+        store = new SimulatedStore(random, beforeDiskOperation);
         disk = new SimulatedDisk(random, beforeDiskOperation);
     }
 

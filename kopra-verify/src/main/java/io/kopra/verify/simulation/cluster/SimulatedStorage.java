@@ -125,7 +125,7 @@ final class SimulatedStorage implements Storage {
 
     private void runMaintenance() throws IOException {
         if (random.drawChance(0.3)) {
-            hardware.store.completeRequestedFlush();
+            hardware.store.runMaintenance();
         }
         engine.runMaintenance();
     }

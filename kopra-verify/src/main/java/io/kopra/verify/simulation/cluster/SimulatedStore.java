@@ -1,110 +1,128 @@
 package io.kopra.verify.simulation.cluster;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.kopra.api.proto.Mutation;
+import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
-import io.kopra.core.proto.Effects;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.storage.rows.OrderedStore;
-import io.kopra.storage.rows.StoreProgress;
+import io.kopra.storage.groupstore.GroupStore;
+import io.kopra.storage.groupstore.GroupStoreSettings;
+import io.kopra.storage.groupstore.MemorySource;
+import io.kopra.storage.groupstore.OrderedStore;
+import io.kopra.storage.groupstore.StoreProgress;
+import io.kopra.storage.groupstore.StoreResources;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The ordered store of one machine. A crash keeps a random prefix of the writes that were not flushed. */
+/**
+ * The store of one machine: the production {@link GroupStore} on a simulated disk and index. Its sizes are so small, and
+ * its clock so fast, that a short run has checkpoints, folds and cleaning.
+ */
 public final class SimulatedStore implements OrderedStore {
-    private record Version(Map<Table, RowTree> tables, StoreProgress progress) implements StoreSnapshot {
-        RowTree getTable(Table table) {
-            return tables.getOrDefault(table, RowTree.EMPTY);
-        }
+    private static final GroupStoreSettings SETTINGS = new GroupStoreSettings(8 << 10, 32 << 10, 256, 1 << 10, 4 << 10);
+    private static final Duration CLOCK_STEP = Duration.ofSeconds(4);
 
-        @Override
-        public @Nullable ByteString getValue(Table table, ByteString key) {
-            return getTable(table).getValue(key);
-        }
-
-        @Override
-        public void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor) {
-            getTable(table).scanRange(start, end, isReverse, visitor);
-        }
-
-        @Override
-        public void close() {}
-    }
-
-    /** Fails a read after {@code close}, which would crash a native store. */
+    /** Fails a read after {@code close}, and counts the open snapshots. */
     private final class CheckedSnapshot implements StoreSnapshot {
-        private final Version version = versions.getLast();
+        private final StoreSnapshot snapshot = getStore().acquireSnapshot();
         private boolean isClosed;
 
         @Override
         public @Nullable ByteString getValue(Table table, ByteString key) {
-            checkOpen();
-            return version.getValue(table, key);
+            return getOpenSnapshot().getValue(table, key);
         }
 
         @Override
         public void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor) {
-            checkOpen();
-            version.scanRange(table, start, end, isReverse, visitor);
+            getOpenSnapshot().scanRange(table, start, end, isReverse, visitor);
+        }
+
+        @Override
+        public @Nullable ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
+            return getOpenSnapshot().getRow(groupKey, key, mode);
+        }
+
+        @Override
+        public void scanRows(
+                ByteString groupKey,
+                ByteString start,
+                ByteString end,
+                boolean isReverse,
+                ReadMode mode,
+                RowVisitor visitor) {
+            getOpenSnapshot().scanRows(groupKey, start, end, isReverse, mode, visitor);
         }
 
         @Override
         public void close() {
-            checkOpen();
+            getOpenSnapshot().close();
             isClosed = true;
             openSnapshotCount--;
         }
 
-        private void checkOpen() {
+        private StoreSnapshot getOpenSnapshot() {
             if (isClosed) {
                 throw new Violation("snapshot lifetime", "A store snapshot was used after close");
             }
+            return snapshot;
         }
     }
 
-    /** The flushed version, then each later one. */
-    private final List<Version> versions = new ArrayList<>(List.of(new Version(Map.of(), StoreProgress.EMPTY)));
+    private final SimulatedIndex index = new SimulatedIndex();
+    private final SimulatedDisk disk;
+    private final List<StoreWrite> injectedWrites = new ArrayList<>();
 
-    private int requestedFlushIndex;
+    /** Every group that has ever had a row here. */
+    private final Set<ByteString> writtenGroupKeys = new LinkedHashSet<>();
+
+    /** Null from a crash to the next use. */
+    private @Nullable GroupStore store;
+
+    private Instant now = Instant.EPOCH;
+    private boolean isFlushRequested;
     private int openSnapshotCount;
+
+    /** {@code beforeDiskOperation} runs before each change to the files, and may kill the process by throwing. */
+    SimulatedStore(SeededRandom random, Runnable beforeDiskOperation) {
+        // Opening changes nothing, and a checker may do it while no process runs.
+        disk = new SimulatedDisk(random, () -> {
+            if (store != null) {
+                beforeDiskOperation.run();
+            }
+        });
+    }
 
     @Override
     public void applyWrites(List<StoreWrite> writes, StoreProgress progress) throws IOException {
-        Map<Table, RowTree> tables = new EnumMap<>(Table.class);
-        tables.putAll(versions.getLast().tables);
-        Version version = new Version(tables, progress);
         for (StoreWrite write : writes) {
-            switch (write) {
-                case StoreWrite.Put(Table table, ByteString key, ByteString value) ->
-                    tables.put(table, version.getTable(table).putValue(key, value));
-                case StoreWrite.Delete(Table table, ByteString key) ->
-                    tables.put(table, version.getTable(table).deleteRow(key));
-                case StoreWrite.DeleteRange(Table table, ByteString start, ByteString end) ->
-                    tables.put(table, version.getTable(table).deleteRange(start, end));
-                case StoreWrite.ApplyEffects(ByteString keyPrefix, ByteString effects) ->
-                    tables.put(Table.ROWS, applyEffects(version.getTable(Table.ROWS), keyPrefix, effects));
+            if (write instanceof StoreWrite.ApplyEffects effects) {
+                writtenGroupKeys.add(effects.keyPrefix());
             }
         }
-        versions.add(version);
+        getStore()
+                .applyWrites(
+                        Stream.concat(injectedWrites.stream(), writes.stream()).toList(), progress);
+        injectedWrites.clear();
     }
 
     @Override
     public StoreProgress readFlushedProgress() {
-        return versions.getFirst().progress;
+        return getStore().readFlushedProgress();
     }
 
     @Override
     public boolean requestFlush() {
-        requestedFlushIndex = versions.size() - 1;
-        return true;
+        isFlushRequested = true;
+        return getStore().requestFlush();
     }
 
     @Override
@@ -118,72 +136,76 @@ public final class SimulatedStore implements OrderedStore {
         return openSnapshotCount;
     }
 
-    /** Changes a row behind the node's back, as a bug or a memory error would. */
+    /** Changes a row behind the node's back, with its next write, as a bug or a memory error would. */
     public void putRow(ByteString key, ByteString value) {
-        Version latest = versions.getLast();
-        Map<Table, RowTree> tables = new HashMap<>(latest.tables);
-        tables.put(Table.ROWS, latest.getTable(Table.ROWS).putValue(key, value));
-        versions.add(new Version(tables, latest.progress));
+        injectedWrites.add(new StoreWrite.Put(Table.ROWS, key, value));
     }
 
     /** Returns whether any header, row or entry of {@code shard} is stored. */
     public boolean containsShard(int shard) {
-        boolean[] isFound = {false};
-        for (Table table : List.of(Table.HEADERS, Table.ROWS, Table.ENTRIES)) {
-            versions.getLast()
-                    .scanRange(
-                            table,
-                            StoreKeys.createShardKey(shard),
-                            StoreKeys.createShardKey(shard + 1),
+        List<ByteString> keys = new ArrayList<>();
+        StoreSnapshot.RowVisitor firstKeyCollector = (key, _) -> !keys.add(key);
+        try (StoreSnapshot snapshot = getStore().acquireSnapshot()) {
+            for (Table table : List.of(Table.HEADERS, Table.ENTRIES)) {
+                snapshot.scanRange(
+                        table,
+                        StoreKeys.createShardKey(shard),
+                        StoreKeys.createShardKey(shard + 1),
+                        false,
+                        firstKeyCollector);
+            }
+            for (ByteString groupKey : writtenGroupKeys) {
+                if (StoreKeys.parseShard(groupKey) == shard) {
+                    snapshot.scanRows(
+                            groupKey,
+                            ByteString.EMPTY,
+                            StoreKeys.GROUP_END,
                             false,
-                            (_, _) -> {
-                                isFound[0] = true;
-                                return false;
-                            });
+                            ReadMode.BLOCKING,
+                            firstKeyCollector);
+                }
+            }
         }
-        return isFound[0];
+        return !keys.isEmpty();
     }
 
     /** Returns an action that puts back the flushed version as it is now. */
     Runnable copyFlushedVersion() {
-        Version flushed = versions.getFirst();
+        Runnable restoreIndex = index.copyFlushedVersion();
+        Runnable restoreDisk = disk.copyFiles();
         return () -> {
-            versions.clear();
-            versions.add(flushed);
-            requestedFlushIndex = 0;
+            store = null;
+            restoreIndex.run();
+            restoreDisk.run();
         };
     }
 
-    void completeRequestedFlush() {
-        versions.subList(0, requestedFlushIndex).clear();
-        requestedFlushIndex = 0;
+    /** Does the work of the checkpoint thread. Checkpoints become durable only on request, so that a crash loses many. */
+    void runMaintenance() throws IOException {
+        now = now.plus(CLOCK_STEP);
+        index.setStalled(!isFlushRequested);
+        isFlushRequested = false;
+        getStore().runMaintenance(false);
     }
 
+    /** Every crash damages the unsynced pages, as a power loss does. */
     void discardUnflushedWrites(SeededRandom random) {
-        Version survivor = random.nextBoolean() ? versions.getFirst() : random.drawElement(versions);
-        versions.clear();
-        versions.add(survivor);
-        requestedFlushIndex = 0;
+        store = null;
         openSnapshotCount = 0;
+        index.discardUnflushedBatches(random);
+        disk.losePower();
     }
 
-    private static RowTree applyEffects(RowTree initialRows, ByteString keyPrefix, ByteString effects)
-            throws InvalidProtocolBufferException {
-        RowTree rows = initialRows;
-        for (Mutation mutation : Effects.parseFrom(effects).getMutationsList()) {
-            rows = switch (mutation.getKindCase()) {
-                case PUT ->
-                    rows.putValue(
-                            keyPrefix.concat(mutation.getPut().getKey()),
-                            mutation.getPut().getValue());
-                case DELETE -> rows.deleteRow(keyPrefix.concat(mutation.getDelete()));
-                case DELETE_RANGE ->
-                    rows.deleteRange(
-                            keyPrefix.concat(mutation.getDeleteRange().getStart()),
-                            keyPrefix.concat(mutation.getDeleteRange().getEnd()));
-                case KIND_NOT_SET -> throw new Violation("effects format", "A mutation has no kind");
-            };
+    private GroupStore getStore() {
+        if (store == null) {
+            try {
+                store = GroupStore.open(
+                        SETTINGS,
+                        new StoreResources(disk, index, MemorySource.HEAP, () -> now, Runnable::run, _ -> {}));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
-        return rows;
+        return store;
     }
 }

@@ -1,0 +1,65 @@
+package io.kopra.storage;
+
+import io.kopra.storage.groupstore.GroupStore;
+import io.kopra.storage.groupstore.GroupStoreSettings;
+import io.kopra.storage.groupstore.NativeMemory;
+import io.kopra.storage.groupstore.StoreResources;
+import io.kopra.storage.groupstore.StoreStatistics;
+import io.kopra.storage.rocks.RocksIndex;
+import io.kopra.storage.rocks.RocksLibrary;
+import io.kopra.storage.wal.LocalWalDirectory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+
+/** A {@link GroupStore} and its index, in a {@link DataDirectory}. */
+record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
+    private static final double INDEX_MEMORY_FRACTION = 0.125;
+
+    /** Opens or creates the store, and migrates one of format 1, which may take long. */
+    static LocalStore open(DataDirectory directory, long memoryBytes, Consumer<Throwable> readFailureListener)
+            throws IOException {
+        RocksLibrary.loadLibrary(directory.getPath());
+        long indexMemoryBytes = (long) (memoryBytes * INDEX_MEMORY_FRACTION);
+        Path pagesPath = directory.createPagesDirectory();
+        RocksIndex index = RocksIndex.open(directory.createStoreDirectory(), indexMemoryBytes, readFailureListener);
+        GroupStore groups = null;
+        try {
+            groups = GroupStore.open(
+                    GroupStoreSettings.fromMemory(memoryBytes - indexMemoryBytes),
+                    new StoreResources(
+                            LocalWalDirectory.createForSyncedFiles(pagesPath),
+                            index,
+                            new NativeMemory(pagesPath.resolve("spill")),
+                            InstantSource.system(),
+                            task -> Thread.ofPlatform()
+                                    .name("kopra-checkpoint-helper")
+                                    .daemon()
+                                    .start(task),
+                            readFailureListener));
+            index.migrateRows(groups, pagesPath.toFile().getUsableSpace());
+            return new LocalStore(groups, index);
+        } catch (IOException | RuntimeException e) {
+            try (index) {
+                if (groups != null) {
+                    groups.abandonWrites();
+                    groups.close();
+                }
+            }
+            throw e;
+        }
+    }
+
+    StoreStatistics readStatistics() {
+        return groups.readStatistics().addStatistics(index.readStatistics());
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (index) {
+            groups.close();
+        }
+    }
+}

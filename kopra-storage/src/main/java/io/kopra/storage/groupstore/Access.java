@@ -1,0 +1,18 @@
+package io.kopra.storage.groupstore;
+
+import io.kopra.core.environment.CacheMissException;
+import io.kopra.core.environment.ReadMode;
+
+/** How a read uses the cache. */
+enum Access {
+    /** A miss throws {@link CacheMissException}. */
+    CACHE_ONLY,
+    /** A miss reads the disk, and fills the cache. */
+    BLOCKING,
+    /** A miss reads the disk. A checkpoint replaces most of what it reads, so nothing is cached. */
+    CHECKPOINT;
+
+    static Access fromMode(ReadMode mode) {
+        return mode == ReadMode.CACHE_ONLY ? CACHE_ONLY : BLOCKING;
+    }
+}

@@ -1,0 +1,18 @@
+package io.kopra.storage.groupstore;
+
+import java.util.Set;
+
+/**
+ * Where the threads of one checkpoint write.
+ *
+ * @param deltaSegments for pages that will soon be garbage, so that their segments are cheap to clean
+ * @param treeSegments for all other pages
+ * @param victimNumbers the segments that must lose all of their live pages
+ * @param foldsEagerly whether to fold each group that has tombstones or a page in a victim, to drop all hidden rows
+ */
+record CheckpointOutput(
+        SegmentWriter deltaSegments,
+        SegmentWriter treeSegments,
+        IndexStore.Batch batch,
+        Set<Integer> victimNumbers,
+        boolean foldsEagerly) {}

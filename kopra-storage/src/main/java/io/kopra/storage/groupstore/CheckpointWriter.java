@@ -1,0 +1,200 @@
+package io.kopra.storage.groupstore;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoublePredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one frozen memtable, and the live pages of the victims, to new segments and an index batch. One thread does that
+ * while it keeps ahead of the writes. Otherwise others join it, which mostly hides the latency of cold reads.
+ */
+final class CheckpointWriter {
+    private static final int GROUPS_PER_TASK = 32;
+    private static final int MAX_HELPER_COUNT = 7;
+
+    private interface Task {
+        void runTask(GroupWriter writer) throws IOException;
+    }
+
+    private final GroupStoreSettings settings;
+    private final PageReader reader;
+    private final RootIndex roots;
+    private final Checkpoint previous;
+    private final Memtable memtable;
+    private final Memtable victimKeys;
+    private final CheckpointOutput output;
+    private final List<Task> tasks = new ArrayList<>();
+    private final AtomicInteger nextTaskIndex = new AtomicInteger();
+    private final Semaphore helperPermits = new Semaphore(MAX_HELPER_COUNT);
+    private final Queue<PageWriter> pageWriters = new ConcurrentLinkedQueue<>();
+    private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+
+    CheckpointWriter(
+            GroupStoreSettings settings,
+            PageReader reader,
+            RootIndex roots,
+            Generation generation,
+            Memtable victimKeys,
+            CheckpointOutput output) {
+        this.settings = settings;
+        this.reader = reader;
+        this.roots = roots;
+        this.previous = generation.checkpoint();
+        this.memtable = Objects.requireNonNull(generation.frozen());
+        this.victimKeys = victimKeys;
+        this.output = output;
+    }
+
+    /**
+     * Returns when the segments are durable and the batch is complete. No thread is running when it throws.
+     *
+     * @param isBehind is given the finished fraction of the work
+     */
+    void writeCheckpoint(Executor helperExecutor, DoublePredicate isBehind) throws IOException {
+        planTasks();
+        runTasks(() -> {
+            if (isBehind.test(getProgress()) && helperPermits.tryAcquire()) {
+                helperExecutor.execute(() -> {
+                    runTasks(() -> {});
+                    helperPermits.release();
+                });
+            }
+        });
+        helperPermits.acquireUninterruptibly(MAX_HELPER_COUNT);
+        Throwable failure = firstFailure.get();
+        if (failure != null) {
+            Throwables.throwIfUnchecked(failure);
+            throw (IOException) failure;
+        }
+        output.deltaSegments().finishSegment();
+        output.treeSegments().finishSegment();
+        reader.segments().prepareChanges(output.batch(), output.victimNumbers());
+    }
+
+    /** Called once the checkpoint is published. */
+    void evictFreedPages() {
+        pageWriters.forEach(PageWriter::evictFreedPages);
+    }
+
+    private double getProgress() {
+        return (double) nextTaskIndex.get() / tasks.size();
+    }
+
+    private void planTasks() throws IOException {
+        for (KeyRange range : getTable(IndexTable.GROUPS).listDeletedRanges()) {
+            output.batch().deleteRange(IndexTable.GROUPS, range);
+            tasks.add(writer -> freeGroups(range, writer));
+        }
+        planGroupTasks(memtable, memtable.listSortedGroupHeads());
+        planGroupTasks(
+                victimKeys,
+                Arrays.stream(victimKeys.listSortedGroupHeads())
+                        .filter(head ->
+                                memtable.findGroupHead(getRows(victimKeys, head).copyGroupKey()) == 0)
+                        .toArray());
+        for (IndexTable table : List.of(IndexTable.HEADERS, IndexTable.ENTRIES, IndexTable.METADATA)) {
+            tasks.add(_ -> writeTable(table));
+        }
+    }
+
+    private void planGroupTasks(Memtable source, int[] heads) {
+        for (List<Integer> slice :
+                Lists.partition(Ints.asList(heads), Math.clamp(heads.length / 256, 1, GROUPS_PER_TASK))) {
+            tasks.add(writer -> {
+                for (int head : slice) {
+                    writeGroup(getRows(source, head).copyGroupKey(), writer);
+                }
+            });
+        }
+    }
+
+    private void runTasks(Runnable beforeTask) {
+        try {
+            PageWriter pageWriter = new PageWriter(reader, output);
+            pageWriters.add(pageWriter);
+            GroupWriter writer = new GroupWriter(reader, pageWriter, settings, output.foldsEagerly());
+            for (int index = nextTaskIndex.getAndIncrement();
+                    index < tasks.size() && firstFailure.get() == null;
+                    index = nextTaskIndex.getAndIncrement()) {
+                beforeTask.run();
+                tasks.get(index).runTask(writer);
+            }
+        } catch (IOException | RuntimeException | Error e) {
+            firstFailure.compareAndSet(null, e);
+        }
+    }
+
+    private void writeTable(IndexTable table) throws IOException {
+        MemtableRows rows = getTable(table);
+        for (KeyRange range : rows.listDeletedRanges()) {
+            output.batch().deleteRange(table, range);
+        }
+        RowCursor cursor = rows.openCursor(false);
+        for (cursor.seekKey(Keys.EMPTY); cursor.isValid; cursor.advanceRow()) {
+            output.batch().writeValue(table, cursor.copyKey(), cursor.isTombstone() ? null : cursor.copyValueBytes());
+        }
+    }
+
+    /** Frees the deleted groups in {@code range} that no other task visits. */
+    private void freeGroups(KeyRange range, GroupWriter writer) {
+        previous.view().scanRange(IndexTable.GROUPS, range, false, (key, value) -> {
+            GroupKey group = new GroupKey(key.toByteArray());
+            if (memtable.findGroupHead(group) == 0 && victimKeys.findGroupHead(group) == 0) {
+                byte[] previousRoot = value.toByteArray();
+                writer.freeGroup(GroupRoot.decodeRoot(previousRoot));
+                roots.recordChange(group, previous.number() + 1, Keys.EMPTY, previousRoot);
+            }
+            return true;
+        });
+    }
+
+    private void writeGroup(GroupKey group, GroupWriter writer) throws IOException {
+        MemtableRows writes = findRows(memtable, group);
+        if (writes != null && writes.isEmpty()) {
+            writes = null; // Only the header has changed.
+        }
+        MemtableRows keys = findRows(victimKeys, group);
+        boolean isDeleted = getTable(IndexTable.GROUPS).findDeletedRange(group.bytes()) != null;
+        if (writes == null && keys == null && !isDeleted) {
+            return;
+        }
+        GroupRoot previousRoot = roots.readRoot(group, previous, Access.CHECKPOINT);
+        GroupRoot root = previousRoot;
+        if (isDeleted) {
+            writer.freeGroup(root);
+            root = GroupRoot.EMPTY;
+        }
+        root = writer.updateGroup(group, root, writes, keys);
+        if (!root.equals(previousRoot)) {
+            byte[] encodedRoot = root.encodeRoot();
+            output.batch().writeValue(IndexTable.GROUPS, group.bytes(), root.tree() == null ? null : encodedRoot);
+            roots.recordChange(group, previous.number() + 1, encodedRoot, previousRoot.encodeRoot());
+        }
+    }
+
+    private MemtableRows getTable(IndexTable table) {
+        return memtable.getTable(table, memtable.getPublishedBytes());
+    }
+
+    private static @Nullable MemtableRows findRows(Memtable source, GroupKey group) {
+        int head = source.findGroupHead(group);
+        return head == 0 ? null : getRows(source, head);
+    }
+
+    private static MemtableRows getRows(Memtable source, int head) {
+        return source.getRows(head, source.getPublishedBytes());
+    }
+}

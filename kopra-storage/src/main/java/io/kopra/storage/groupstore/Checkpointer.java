@@ -1,0 +1,151 @@
+package io.kopra.storage.groupstore;
+
+import io.kopra.storage.DiskFullException;
+import io.kopra.storage.wal.BlockBuffer;
+import io.kopra.storage.wal.WalFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Turns frozen memtables into checkpoints. The order of its steps is the whole of crash recovery:
+ *
+ * <ol>
+ *   <li>New pages go to new segments, which are synced. No existing file changes.
+ *   <li>One atomic batch of the index has the new roots, the other tables, the segments' usage and the progress.
+ *   <li>A segment is deleted only after a batch that does not refer to it is durable.
+ * </ol>
+ *
+ * So whichever batch the index has after a crash, all of its pages exist, and all tables are at the same write. One thread
+ * at a time calls this class.
+ */
+final class Checkpointer {
+    private static final int MAX_WRITE_BUFFER_BYTES = 256 << 10;
+
+    /** Helpers join when the next memtable is fuller than the checkpoint is complete, by this fraction. */
+    private static final double MAX_LAG_FRACTION = 0.1;
+
+    private final GroupStoreSettings settings;
+    private final StoreResources resources;
+    private final Generations generations;
+    private final RootIndex roots;
+    private final PageReader reader;
+    private final SegmentSet segments;
+    private final ByteBuffer deltaBuffer;
+    private final ByteBuffer treeBuffer;
+
+    private StoreProgress committedProgress;
+    private volatile StoreProgress durableProgress;
+    private int durableNumber;
+    private long lastWrittenBytes;
+
+    Checkpointer(
+            GroupStoreSettings settings,
+            StoreResources resources,
+            Generations generations,
+            RootIndex roots,
+            PageReader reader,
+            StoreProgress progress) {
+        this.settings = settings;
+        this.resources = resources;
+        this.generations = generations;
+        this.roots = roots;
+        this.reader = reader;
+        this.segments = reader.segments();
+        int bufferBytes =
+                Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
+        this.deltaBuffer = BlockBuffer.allocateBlocks(bufferBytes);
+        this.treeBuffer = BlockBuffer.allocateBlocks(bufferBytes);
+        this.committedProgress = progress;
+        this.durableProgress = progress;
+    }
+
+    StoreProgress getDurableProgress() {
+        return durableProgress;
+    }
+
+    /** Returns the size of the last checkpoint's segments, without the pages that cleaning moved. */
+    long getLastWrittenBytes() {
+        return lastWrittenBytes;
+    }
+
+    /**
+     * Writes and publishes the checkpoint of the frozen memtable, which ends at {@code progress}.
+     *
+     * @throws DiskFullException after undoing its work
+     */
+    void writeCheckpoint(StoreProgress progress, CleaningPolicy.Plan plan) throws IOException {
+        MemtableMemory keyMemory = new MemtableMemory(resources.memory(), settings.memtableBytes());
+        Memtable victimKeys = new Memtable(keyMemory, plan.victims().isEmpty() ? 0 : settings.memtableBytes());
+        try (IndexStore.Batch batch = resources.index().startBatch()) {
+            List<Segment> victims = collectVictimKeys(plan.victims(), victimKeys);
+            keyMemory.freeBlocks();
+            Generation generation = generations.getCurrent();
+            int number = generation.checkpoint().number() + 1;
+            long nowMillis = resources.clock().millis();
+            CheckpointOutput output = new CheckpointOutput(
+                    new SegmentWriter(segments, deltaBuffer, settings.segmentBytes(), number, nowMillis),
+                    new SegmentWriter(segments, treeBuffer, settings.segmentBytes(), number, nowMillis),
+                    batch,
+                    victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
+                    plan.foldsEagerly());
+            CheckpointWriter writer = new CheckpointWriter(settings, reader, roots, generation, victimKeys, output);
+            writer.writeCheckpoint(
+                    resources.helperExecutor(),
+                    fraction -> generation.active().getPublishedBytes()
+                            > (fraction + MAX_LAG_FRACTION) * settings.memtableBytes());
+            batch.commitBatch(progress);
+
+            long previousFileBytes = segments.getFileBytes();
+            long movedBytes = victims.stream()
+                    .mapToLong(victim -> victim.usage.liveBytes())
+                    .sum();
+            segments.commitChanges(number);
+            lastWrittenBytes = segments.getFileBytes() - previousFileBytes - movedBytes;
+            committedProgress = progress;
+            generations.publishGeneration(new Generation(
+                    generation.active(),
+                    null,
+                    new Checkpoint(number, resources.index().openView())));
+            writer.evictFreedPages();
+        } catch (DiskFullException e) {
+            roots.discardChanges();
+            segments.discardChanges();
+            throw e;
+        } finally {
+            keyMemory.retireBlock(victimKeys.getBlock());
+            keyMemory.freeBlocks();
+        }
+    }
+
+    /** Makes the latest checkpoint durable if the index can do that now, and frees what is no longer needed. */
+    void completeCheckpoints() throws IOException {
+        int number = generations.getCurrent().checkpoint().number();
+        try {
+            if (durableNumber < number && resources.index().flushBatches()) {
+                durableNumber = number;
+                durableProgress = committedProgress;
+            }
+        } catch (DiskFullException e) {
+            // The next call flushes again.
+        }
+        generations.reclaimMemory();
+        segments.deleteDeadSegments(
+                segment -> segment.endCheckpoint > durableNumber || generations.isReadable(segment));
+    }
+
+    /** Returns as many victims as have keys that fit the memory of half a memtable. */
+    private List<Segment> collectVictimKeys(List<Segment> victims, Memtable victimKeys) throws IOException {
+        int count = 0;
+        while (count < victims.size()
+                && (count == 0 || victimKeys.getPublishedBytes() < settings.memtableBytes() / 2)) {
+            Segment victim = victims.get(count++);
+            int offset = victim.usage.pageBytes();
+            ByteBuffer record = victim.readRecord(offset, victim.usage.summaryBytes());
+            SegmentSummary.collectKeys(
+                    RecordCodec.decodeRecord(record, PageRef.createAddress(victim.number, offset)), victimKeys);
+        }
+        return victims.subList(0, count);
+    }
+}

@@ -1,0 +1,124 @@
+package io.kopra.storage.groupstore;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Chooses the victims: segments whose live pages a checkpoint moves, so that their files can be deleted. */
+final class CleaningPolicy {
+    /** Every segment is rewritten at this age, which bounds how long deleted rows stay on the disk. */
+    static final Duration MAX_AGE = Duration.ofDays(5);
+
+    /** Garbage in a younger segment does not count, because more of its pages are about to be replaced. */
+    static final Duration MIN_AGE = Duration.ofMinutes(2);
+
+    /** Above this, a checkpoint that runs anyway also cleans. */
+    private static final double TARGET_GARBAGE_FRACTION = 0.2;
+
+    /** A checkpoint runs for cleaning alone at this multiple of the target. */
+    private static final double TRIGGER_FACTOR = 1.25;
+
+    private static final double TARGET_GARBAGE_FRACTION_ON_FULL_DISK = 0.02;
+
+    /** For one checkpoint. It spreads the rewriting of a store that was loaded at once. */
+    private static final int MAX_EXPIRED_COUNT = 2;
+
+    /** Each segment takes a file descriptor. */
+    private static final int MAX_SMALL_SEGMENT_COUNT = 32;
+
+    private static final int SMALL_SEGMENTS_PER_FULL_ONE = 32;
+
+    /**
+     * The result.
+     *
+     * @param victims the most important first
+     * @param isDue whether the victims justify a checkpoint of their own
+     * @param foldsEagerly see {@link CheckpointOutput}
+     */
+    record Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) {
+        static final Plan NONE = new Plan(List.of(), false, false);
+    }
+
+    private final GroupStoreSettings settings;
+
+    CleaningPolicy(GroupStoreSettings settings) {
+        this.settings = settings;
+    }
+
+    /**
+     * Plans the cleaning of one checkpoint.
+     *
+     * @param segments oldest first
+     * @param erasedNumber all segments up to this one must go, whatever their age
+     * @param writtenBytes what the previous checkpoint wrote apart from cleaning, which must keep up with that
+     */
+    Plan planCleaning(List<Segment> segments, long nowMillis, boolean isDiskFull, int erasedNumber, long writtenBytes) {
+        Set<Segment> victims = new LinkedHashSet<>();
+        boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
+        List<Segment> expired = Stream.concat(
+                        segments.stream()
+                                .filter(segment -> getAgeMillis(segment, nowMillis) > MAX_AGE.toMillis())
+                                .limit(MAX_EXPIRED_COUNT),
+                        segments.stream().filter(segment -> segment.number <= erasedNumber))
+                .toList();
+        victims.addAll(expired);
+        List<Segment> small = segments.stream()
+                .filter(segment -> segment.usage.pageBytes() < settings.segmentBytes() / SMALL_SEGMENTS_PER_FULL_ONE)
+                .toList();
+        if (small.size() > MAX_SMALL_SEGMENT_COUNT) {
+            victims.addAll(small);
+        }
+        // The moved pages take space before the victims free any.
+        long budgetBytes = isDiskFull
+                ? settings.segmentBytes() / 4
+                : Math.max(settings.segmentBytes(), 2 * Math.max(settings.memtableBytes(), writtenBytes));
+        return new Plan(
+                limitVictims(victims, budgetBytes), isDue || !expired.isEmpty(), isDiskFull || !expired.isEmpty());
+    }
+
+    /** Adds the emptiest segments until the rest meet the target, and returns whether the trigger is exceeded. */
+    private boolean addGarbageVictims(
+            List<Segment> segments, long nowMillis, boolean isDiskFull, Set<Segment> victims) {
+        List<Segment> candidates = segments.stream()
+                .filter(segment -> isDiskFull || getAgeMillis(segment, nowMillis) >= MIN_AGE.toMillis())
+                .sorted(Comparator.comparingDouble(
+                        segment -> (double) segment.usage.liveBytes() / segment.usage.pageBytes()))
+                .toList();
+        long liveBytes = segments.stream()
+                .mapToLong(segment -> segment.usage.liveBytes())
+                .sum();
+        long garbageBytes = candidates.stream()
+                .mapToLong(segment -> segment.usage.getGarbageBytes())
+                .sum();
+        double fraction = isDiskFull ? TARGET_GARBAGE_FRACTION_ON_FULL_DISK : TARGET_GARBAGE_FRACTION;
+        double targetBytes = Math.max(settings.segmentBytes() / 64.0, liveBytes * fraction / (1 - fraction));
+        boolean isDue = garbageBytes > TRIGGER_FACTOR * targetBytes;
+        for (int index = 0; garbageBytes > targetBytes; index++) {
+            victims.add(candidates.get(index));
+            garbageBytes -= candidates.get(index).usage.getGarbageBytes();
+        }
+        return isDue;
+    }
+
+    private static List<Segment> limitVictims(Set<Segment> victims, long budgetBytes) {
+        List<Segment> selected = new ArrayList<>();
+        long movedBytes = 0;
+        for (Segment victim : victims) {
+            movedBytes += victim.usage.liveBytes();
+            if (movedBytes > budgetBytes && !selected.isEmpty()) {
+                break;
+            }
+            selected.add(victim);
+        }
+        return selected;
+    }
+
+    /** A segment that was written while the clock was ahead must not stay young for good. */
+    private static long getAgeMillis(Segment segment, long nowMillis) {
+        return Math.abs(nowMillis - segment.usage.creationMillis());
+    }
+}

@@ -1,0 +1,352 @@
+package io.kopra.storage.groupstore;
+
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.storage.DataDamageException;
+import io.kopra.storage.DiskFullException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * The store of a node. Writes go to a {@link Memtable}. A checkpoint moves its rows into a {@link GroupRoot} for each
+ * group, in append-only segments, and all else into an {@link IndexStore}. docs/storage.md describes the files.
+ *
+ * <p>The store has no thread of its own. One thread applies writes, another calls {@link #runMaintenance}, and any reads.
+ */
+public final class GroupStore implements OrderedStore, Closeable {
+    /** Deleted rows free their space only at a checkpoint. */
+    static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofMinutes(1);
+
+    private static final Duration CLEANING_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration FULL_DISK_INTERVAL = Duration.ofSeconds(1);
+
+    /** Passing this many deleted keys costs as much as an empty checkpoint. */
+    private static final int SKIPS_PER_CHECKPOINT = 100_000;
+
+    private static final int MEMTABLE_BYTES_PER_SKIP = 32;
+    private static final int MEMTABLE_BYTES_PER_ROOT_STRIPE = 128;
+
+    private final GroupStoreSettings settings;
+    private final StoreResources resources;
+    private final SegmentSet segments;
+    private final MemtableMemory memtableMemory;
+    private final BlockCache cache;
+    private final RootIndex roots;
+    private final PageReader reader;
+    private final Generations generations;
+    private final Checkpointer checkpointer;
+    private final CleaningPolicy cleaningPolicy;
+    private final Semaphore maintenanceSignal = new Semaphore(0);
+
+    /** Guards the checkpointer and changes of the generation. Fair, so that a stalled write precedes the next cleaning. */
+    private final ReentrantLock checkpointLock = new ReentrantLock(true);
+
+    /** Guards the active memtable and {@link #appliedProgress}. It is taken after the checkpoint lock. */
+    private final Object writeLock = new Object();
+
+    private StoreProgress appliedProgress;
+    private StoreProgress frozenProgress;
+    private long lastCheckpointMillis;
+    private long lastPlanMillis;
+    private boolean wasOutOfSpace;
+    private int erasedSegmentNumber;
+    private int erasureCheckpointNumber;
+    private volatile boolean isFlushRequested;
+    private volatile boolean isWriteStalled;
+
+    /** False once the store is closed, or a failure may have left its memory inconsistent. */
+    private volatile boolean isWritable;
+
+    private boolean isClosed;
+
+    private GroupStore(GroupStoreSettings settings, StoreResources resources) throws IOException {
+        this.settings = settings;
+        this.resources = resources;
+        this.appliedProgress = resources.index().readProgress();
+        this.frozenProgress = appliedProgress;
+        this.segments = new SegmentSet(resources.segmentDirectory());
+        this.memtableMemory =
+                new MemtableMemory(resources.memory(), GroupStoreSettings.computeBlockBytes(settings.memtableBytes()));
+        this.cache = new BlockCache(resources.memory(), settings.cacheBytes());
+        this.roots = new RootIndex(cache, settings.memtableBytes() / MEMTABLE_BYTES_PER_ROOT_STRIPE);
+        this.reader = new PageReader(segments, cache, resources.readFailureListener());
+        this.generations = new Generations(
+                memtableMemory,
+                new Generation(
+                        createMemtable(),
+                        null,
+                        new Checkpoint(0, resources.index().openView())));
+        this.checkpointer = new Checkpointer(settings, resources, generations, roots, reader, appliedProgress);
+        this.cleaningPolicy = new CleaningPolicy(settings);
+        this.lastCheckpointMillis = resources.clock().millis();
+    }
+
+    /**
+     * Opens or creates the store. The caller closes the index, after the store.
+     *
+     * @throws DataDamageException if a segment is missing or truncated
+     */
+    public static GroupStore open(GroupStoreSettings settings, StoreResources resources) throws IOException {
+        GroupStore store = new GroupStore(settings, resources);
+        try {
+            store.segments.openSegments(
+                    store.generations.getCurrent().checkpoint().view());
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+        store.isWritable = true;
+        return store;
+    }
+
+    /** Waits for a checkpoint, or writes it, only if two memtables are full. */
+    @Override
+    public void applyWrites(List<StoreWrite> writes, StoreProgress progress) throws IOException {
+        if (isMemtableFull()) {
+            isWriteStalled = generations.getCurrent().frozen() != null;
+            runExclusively(this::replaceFullMemtable);
+            isWriteStalled = false;
+            maintenanceSignal.release();
+        }
+        synchronized (writeLock) {
+            runGuarded(() -> {
+                Memtable memtable = generations.getCurrent().active();
+                writes.forEach(new MemtableWriter(memtable)::applyWrite);
+                memtable.publishWrites();
+                appliedProgress = progress;
+            });
+        }
+    }
+
+    @Override
+    public StoreProgress readFlushedProgress() {
+        return checkpointer.getDurableProgress();
+    }
+
+    @Override
+    public boolean requestFlush() {
+        isFlushRequested = true;
+        maintenanceSignal.release();
+        return true;
+    }
+
+    /** Takes one atomic increment, and no lock. */
+    @Override
+    public StoreSnapshot acquireSnapshot() {
+        return new GroupSnapshot(generations, roots, reader);
+    }
+
+    /** Blocks until {@link #runMaintenance} has urgent work, or for {@code timeout}. */
+    public void awaitMaintenance(Duration timeout) throws InterruptedException {
+        if (maintenanceSignal.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+            maintenanceSignal.drainPermits();
+        }
+    }
+
+    /** Writes a checkpoint if one is due, and frees memory and files. On a full disk it frees space at any cost. */
+    public void runMaintenance(boolean isDiskFull) throws IOException {
+        try {
+            runExclusively(() -> {
+                segments.deleteOrphans();
+                checkpointer.completeCheckpoints();
+                writeDueCheckpoint(isDiskFull);
+            });
+        } catch (DiskFullException e) {
+            // Writes go on until the next memtable is full, and a later call repeats the checkpoint.
+        }
+    }
+
+    /** Blocks until a checkpoint has all applied writes. It is durable unless the disk is full or the index is stalled. */
+    public void writeCheckpoint() throws IOException {
+        runExclusively(() -> {
+            if (generations.getCurrent().frozen() != null) {
+                writeFrozenMemtable(CleaningPolicy.Plan.NONE);
+            }
+            freezeMemtable();
+            writeFrozenMemtable(CleaningPolicy.Plan.NONE);
+        });
+    }
+
+    /** Makes maintenance rewrite every segment that may have a row that the applied writes have deleted or replaced. */
+    public void startErasure() throws IOException {
+        runExclusively(() -> {
+            writeCheckpoint();
+            erasedSegmentNumber = segments.getLastNumber();
+            erasureCheckpointNumber = generations.getCurrent().checkpoint().number();
+        });
+    }
+
+    /** Returns whether all files that the last {@link #startErasure} concerns are deleted. */
+    public boolean isErasureComplete() {
+        checkpointLock.lock();
+        try {
+            return !segments.hasFileUpTo(erasedSegmentNumber)
+                    && generations.getOldestCheckpointNumber() >= erasureCheckpointNumber;
+        } finally {
+            checkpointLock.unlock();
+        }
+    }
+
+    /** Excludes the index. Any thread may call this, also after {@link #close}. */
+    public StoreStatistics readStatistics() {
+        return new StoreStatistics(
+                segments.getFileBytes(),
+                generations.getMemoryBytes() + cache.getMemoryBytes(),
+                segments.getGarbageBytes(),
+                isWriteStalled);
+    }
+
+    /** Writes a last checkpoint if it can, and waits for running reads. No write may run concurrently. */
+    @Override
+    public void close() throws IOException {
+        checkpointLock.lock();
+        try {
+            if (isWritable) {
+                writeCheckpoint();
+            }
+        } catch (DiskFullException e) {
+            // The WAL has the writes.
+        } finally {
+            try {
+                releaseResources();
+            } finally {
+                checkpointLock.unlock();
+            }
+        }
+    }
+
+    /** Makes {@link #close} write nothing. Any thread may call this. */
+    public void abandonWrites() {
+        isWritable = false;
+    }
+
+    private void releaseResources() throws IOException {
+        if (!isClosed) {
+            isClosed = true;
+            isWritable = false;
+            generations.closeGenerations();
+            cache.close();
+            segments.close();
+        }
+    }
+
+    private boolean isMemtableFull() {
+        return generations.getCurrent().active().getPublishedBytes() >= settings.memtableBytes();
+    }
+
+    private void replaceFullMemtable() throws IOException {
+        if (isMemtableFull()) {
+            if (generations.getCurrent().frozen() != null) {
+                writeFrozenMemtable(planCleaning(false));
+            }
+            freezeMemtable();
+        }
+    }
+
+    private void writeDueCheckpoint(boolean isDiskFull) throws IOException {
+        if (wasOutOfSpace && !hasElapsed(lastCheckpointMillis, FULL_DISK_INTERVAL)) {
+            return;
+        }
+        boolean isErasing =
+                segments.getLiveSegments().stream().limit(1).anyMatch(oldest -> oldest.number <= erasedSegmentNumber);
+        boolean isDue = isErasing || isMemtableDue(isDiskFull);
+        if (isDue || hasElapsed(lastPlanMillis, isDiskFull ? FULL_DISK_INTERVAL : CLEANING_INTERVAL)) {
+            CleaningPolicy.Plan plan = planCleaning(isDiskFull);
+            if (isDue || plan.isDue()) {
+                if (generations.getCurrent().frozen() == null) {
+                    freezeMemtable();
+                }
+                writeFrozenMemtable(plan);
+            }
+        }
+    }
+
+    private boolean isMemtableDue(boolean isDiskFull) {
+        synchronized (writeLock) {
+            Generation generation = generations.getCurrent();
+            Memtable memtable = generation.active();
+            return generation.frozen() != null
+                    || isFlushRequested
+                    || isMemtableFull()
+                    || memtable.getSkippedKeyCount()
+                            > SKIPS_PER_CHECKPOINT + memtable.getPublishedBytes() / MEMTABLE_BYTES_PER_SKIP
+                    || (memtable.hasRowWrites()
+                            && hasElapsed(
+                                    lastCheckpointMillis, isDiskFull ? FULL_DISK_INTERVAL : MAX_CHECKPOINT_INTERVAL));
+        }
+    }
+
+    /** Cleaning needs space, so a checkpoint that found none is repeated without it. */
+    private CleaningPolicy.Plan planCleaning(boolean isDiskFull) {
+        lastPlanMillis = resources.clock().millis();
+        return wasOutOfSpace
+                ? CleaningPolicy.Plan.NONE
+                : cleaningPolicy.planCleaning(
+                        segments.getLiveSegments(),
+                        lastPlanMillis,
+                        isDiskFull,
+                        erasedSegmentNumber,
+                        checkpointer.getLastWrittenBytes());
+    }
+
+    private void freezeMemtable() {
+        generations.reclaimMemory();
+        Memtable next = createMemtable();
+        synchronized (writeLock) {
+            Generation generation = generations.getCurrent();
+            isFlushRequested = false;
+            frozenProgress = appliedProgress;
+            generations.publishGeneration(new Generation(next, generation.active(), generation.checkpoint()));
+        }
+    }
+
+    private void writeFrozenMemtable(CleaningPolicy.Plan plan) throws IOException {
+        lastCheckpointMillis = resources.clock().millis();
+        wasOutOfSpace = true;
+        checkpointer.writeCheckpoint(frozenProgress, plan);
+        wasOutOfSpace = false;
+        checkpointer.completeCheckpoints();
+    }
+
+    private Memtable createMemtable() {
+        return new Memtable(memtableMemory, settings.memtableBytes());
+    }
+
+    /** A step of the clock in either direction counts as elapsed time. */
+    private boolean hasElapsed(long sinceMillis, Duration interval) {
+        return Math.abs(resources.clock().millis() - sinceMillis) >= interval.toMillis();
+    }
+
+    private interface Step {
+        void runStep() throws IOException;
+    }
+
+    private void runExclusively(Step step) throws IOException {
+        checkpointLock.lock();
+        try {
+            runGuarded(step);
+        } finally {
+            checkpointLock.unlock();
+        }
+    }
+
+    /** After any failure but a full disk, nothing more may reach the disk. */
+    private void runGuarded(Step step) throws IOException {
+        if (!isWritable) {
+            throw new IllegalStateException("The store is closed or has failed");
+        }
+        try {
+            step.runStep();
+        } catch (DiskFullException e) {
+            throw e;
+        } catch (IOException | RuntimeException | Error e) {
+            isWritable = false;
+            throw e;
+        }
+    }
+}

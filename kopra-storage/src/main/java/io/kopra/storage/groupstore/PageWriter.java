@@ -1,0 +1,100 @@
+package io.kopra.storage.groupstore;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
+
+/** Writes, moves and frees pages for one thread of a checkpoint. */
+final class PageWriter {
+    private final PageReader reader;
+    private final CheckpointOutput output;
+    private final RecordCodec codec = new RecordCodec();
+    private final LongStream.Builder obsoleteAddresses = LongStream.builder();
+    private GroupKey group = new GroupKey(Keys.EMPTY);
+    private boolean isGroupActive;
+    private byte[] content = Keys.EMPTY;
+    private int contentBytes;
+
+    PageWriter(PageReader reader, CheckpointOutput output) {
+        this.reader = reader;
+        this.output = output;
+    }
+
+    /** Names the owner of the next pages. A group {@code isActive} if it was written since the last checkpoint. */
+    void startGroup(GroupKey nextGroup, boolean isActive) {
+        group = nextGroup;
+        isGroupActive = isActive;
+    }
+
+    /** Returns the buffer to fill before {@link #finishPage}. */
+    ByteBuffer startPage(int pageBytes) {
+        if (content.length < pageBytes) {
+            content = new byte[pageBytes];
+        }
+        contentBytes = pageBytes;
+        return ByteBuffer.wrap(content, 0, pageBytes);
+    }
+
+    /** A page {@code isSplitOff} if it is full, and so is unlikely to be rewritten soon. */
+    PageRef finishPage(int level, int count, byte[] firstKey, boolean isSplitOff) throws IOException {
+        boolean isDelta = level == PageRef.DELTA_LEVEL;
+        ByteBuffer record = codec.encodeRecord(content, contentBytes);
+        SegmentWriter segments = isDelta && isGroupActive ? output.deltaSegments() : output.treeSegments();
+        long address = segments.appendPage(record, group, isDelta ? null : firstKey);
+        if (isGroupActive && (!isSplitOff || reader.cache().hasSpareRoom())) {
+            reader.cache().putEntry(address, content, contentBytes);
+        }
+        return new PageRef(address, record.limit(), contentBytes, level, count);
+    }
+
+    boolean isVictim(PageRef ref) {
+        return !output.victimNumbers().isEmpty() && output.victimNumbers().contains(ref.getSegmentNumber());
+    }
+
+    /** Moves a tree page if it is in a victim, without decompressing it, and returns its reference. */
+    PageRef evacuatePage(PageRef ref, byte[] firstKey) throws IOException {
+        if (!isVictim(ref)) {
+            return ref;
+        }
+        ByteBuffer record = reader.segments().getSegment(ref).readRecord(ref.getOffset(), ref.storedBytes());
+        long address = output.treeSegments().appendPage(record, group, firstKey);
+        try (PinnedBytes cached = reader.cache().findEntry(ref.address(), false)) {
+            if (cached != null) {
+                reader.cache()
+                        .putEntry(
+                                address,
+                                Keys.copyBytes(cached.buffer(), cached.offset(), cached.sizeBytes()),
+                                cached.sizeBytes());
+            }
+        }
+        freePage(ref);
+        return ref.moveToAddress(address);
+    }
+
+    /** Records that the new checkpoint does not refer to the page. Older ones can still read it. */
+    void freePage(PageRef ref) {
+        reader.segments().getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
+        try (PinnedBytes cached = reader.cache().findEntry(ref.address(), false)) {
+            if (cached != null) {
+                obsoleteAddresses.add(ref.address());
+            }
+        }
+    }
+
+    /** Reads only inner pages. */
+    void freeSubtree(PageRef ref) {
+        if (ref.level() > 0) {
+            try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+                for (int index = 0; index < page.getEntryCount(); index++) {
+                    freeSubtree(page.getChild(index));
+                }
+            }
+        }
+        freePage(ref);
+    }
+
+    /** Removes the freed pages from the cache. Called once, after the checkpoint is published. */
+    void evictFreedPages() {
+        obsoleteAddresses.build().forEach(reader.cache()::removeEntry);
+    }
+}

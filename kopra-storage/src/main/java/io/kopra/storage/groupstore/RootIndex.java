@@ -1,0 +1,117 @@
+package io.kopra.storage.groupstore;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.environment.CacheMissException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the root of a group at a checkpoint, through the cache. A cached entry has the root from some checkpoint on, and
+ * may have the root at the checkpoint before, which readers still use while the newer one is being written.
+ */
+final class RootIndex {
+    private static final int FIRST_CHECKPOINT_FIELD = 0;
+    private static final int KEY_LENGTH_FIELD = 4;
+    private static final int ROOT_LENGTH_FIELD = 6;
+    private static final int PREVIOUS_LENGTH_FIELD = 7;
+    private static final int HEADER_BYTES = 8;
+    private static final byte UNKNOWN_LENGTH = -1;
+
+    private final BlockCache cache;
+
+    /**
+     * By hash of the group, a checkpoint after which its root has not changed. An entry is valid until it is replaced, so
+     * a reader may add one only if no later checkpoint has changed the group.
+     */
+    private final int[] lastChanges;
+
+    /** A part of every cache key. Changing it discards all entries. */
+    private volatile long cacheEpoch;
+
+    RootIndex(BlockCache cache, int stripeCount) {
+        this.cache = cache;
+        this.lastChanges = new int[stripeCount];
+    }
+
+    GroupRoot readRoot(GroupKey group, Checkpoint checkpoint, Access access) {
+        GroupRoot cached = findCachedRoot(group, checkpoint.number());
+        if (cached != null) {
+            return cached;
+        }
+        if (access == Access.CACHE_ONLY) {
+            throw CacheMissException.INSTANCE;
+        }
+        byte[] root = Objects.requireNonNullElse(
+                        checkpoint.view().getValue(IndexTable.GROUPS, group.bytes()), ByteString.EMPTY)
+                .toByteArray();
+        if (access == Access.BLOCKING) {
+            synchronized (this) {
+                int lastChange = lastChanges[getStripe(group)];
+                if (lastChange <= checkpoint.number()) {
+                    cacheRoot(group, lastChange, root, null);
+                }
+            }
+        }
+        return GroupRoot.decodeRoot(root);
+    }
+
+    /** Must be called for every root that checkpoint {@code checkpointNumber} changes, before that is published. */
+    synchronized void recordChange(GroupKey group, int checkpointNumber, byte[] root, byte[] previousRoot) {
+        lastChanges[getStripe(group)] = checkpointNumber;
+        cacheRoot(group, checkpointNumber, root, previousRoot);
+    }
+
+    /** Forgets the changes of a checkpoint that will not be published. */
+    synchronized void discardChanges() {
+        long previousEpoch = cacheEpoch;
+        cacheEpoch = previousEpoch + 1;
+    }
+
+    private @Nullable GroupRoot findCachedRoot(GroupKey group, int checkpointNumber) {
+        try (PinnedBytes entry = cache.findEntry(createCacheKey(group), true)) {
+            if (entry == null) {
+                return null;
+            }
+            ByteBuffer buffer = entry.buffer();
+            int start = entry.offset();
+            int keyBytes = buffer.getShort(start + KEY_LENGTH_FIELD);
+            if (Keys.compareKeys(buffer, start + HEADER_BYTES, keyBytes, group.bytes()) != 0) {
+                return null;
+            }
+            int firstCheckpoint = buffer.getInt(start + FIRST_CHECKPOINT_FIELD);
+            int rootOffset = start + HEADER_BYTES + keyBytes;
+            int rootBytes = buffer.get(start + ROOT_LENGTH_FIELD);
+            if (checkpointNumber >= firstCheckpoint) {
+                return GroupRoot.decodeRoot(buffer, rootOffset, rootBytes);
+            }
+            int previousBytes = buffer.get(start + PREVIOUS_LENGTH_FIELD);
+            return checkpointNumber == firstCheckpoint - 1 && previousBytes != UNKNOWN_LENGTH
+                    ? GroupRoot.decodeRoot(buffer, rootOffset + rootBytes, previousBytes)
+                    : null;
+        }
+    }
+
+    private void cacheRoot(GroupKey group, int firstCheckpoint, byte[] root, byte @Nullable [] previousRoot) {
+        byte[] previous = Objects.requireNonNullElse(previousRoot, Keys.EMPTY);
+        byte[] entry = new byte[HEADER_BYTES + group.bytes().length + root.length + previous.length];
+        ByteBuffer.wrap(entry)
+                .putInt(firstCheckpoint)
+                .putShort((short) group.bytes().length)
+                .put((byte) root.length)
+                .put(previousRoot == null ? UNKNOWN_LENGTH : (byte) previous.length)
+                .put(group.bytes())
+                .put(root)
+                .put(previous);
+        cache.putEntry(createCacheKey(group), entry, entry.length);
+    }
+
+    /** The keys of pages are their addresses, which are positive. */
+    private long createCacheKey(GroupKey group) {
+        return (group.hash() + cacheEpoch) | Long.MIN_VALUE;
+    }
+
+    private int getStripe(GroupKey group) {
+        return Math.floorMod(group.hash(), lastChanges.length);
+    }
+}

@@ -1,0 +1,183 @@
+package io.kopra.storage.groupstore;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import io.kopra.core.InvariantViolationError;
+import io.kopra.storage.DataDamageException;
+import io.kopra.storage.wal.WalDirectory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/**
+ * Owns the segments, and counts their live bytes. A checkpoint's changes take effect together, or not at all. Any thread
+ * may get a segment; all other calls come from the checkpoint.
+ */
+final class SegmentSet implements Closeable {
+    private final WalDirectory directory;
+    private final Map<Integer, Segment> segmentsByNumber = new ConcurrentHashMap<>();
+
+    /** Those of the latest checkpoint, oldest first. */
+    private final List<Segment> liveSegments = new ArrayList<>();
+
+    private final List<Segment> newSegments = new ArrayList<>();
+    private final List<Segment> deadSegments = new ArrayList<>();
+
+    /** Files that an earlier process wrote for a checkpoint that did not become durable, or had yet to delete. */
+    private final SortedSet<Integer> orphanNumbers;
+
+    private int lastNumber;
+    private volatile long fileBytes;
+    private volatile long garbageBytes;
+
+    SegmentSet(WalDirectory directory) throws IOException {
+        this.directory = directory;
+        this.orphanNumbers = Segment.listNumbers(directory);
+        this.lastNumber = orphanNumbers.isEmpty() ? 0 : orphanNumbers.last();
+    }
+
+    /** Opens the segments that {@code view} lists. */
+    void openSegments(IndexStore.View view) throws IOException {
+        Map<Integer, SegmentUsage> usages = new LinkedHashMap<>();
+        view.scanRange(IndexTable.SEGMENTS, new KeyRange(Keys.EMPTY, Ints.toByteArray(-1)), false, (key, value) -> {
+            usages.put(Ints.fromByteArray(key.toByteArray()), SegmentUsage.decodeUsage(value));
+            return true;
+        });
+        for (Map.Entry<Integer, SegmentUsage> entry : usages.entrySet()) {
+            String name = Segment.formatName(entry.getKey());
+            if (!orphanNumbers.remove(entry.getKey())) {
+                throw new DataDamageException("The store is damaged: " + name + " is missing");
+            }
+            Segment segment = new Segment(directory, entry.getKey(), 0);
+            segment.usage = entry.getValue();
+            segmentsByNumber.put(segment.number, segment);
+            liveSegments.add(segment);
+            if (segment.getFile().getSizeBytes() < segment.usage.getFileBytes()) {
+                throw new DataDamageException("The store is damaged: " + name + " is truncated");
+            }
+        }
+        updateTotals();
+    }
+
+    Segment getSegment(PageRef ref) {
+        Segment segment = segmentsByNumber.get(ref.getSegmentNumber());
+        if (segment == null) {
+            throw RecordCodec.createDamageFailure(ref.address(), "is in a segment that the index does not list");
+        }
+        return segment;
+    }
+
+    List<Segment> getLiveSegments() {
+        return Collections.unmodifiableList(liveSegments);
+    }
+
+    synchronized Segment createSegment(int checkpointNumber) throws IOException {
+        Segment segment = new Segment(directory, ++lastNumber, checkpointNumber);
+        newSegments.add(segment);
+        return segment;
+    }
+
+    synchronized int getLastNumber() {
+        return lastNumber;
+    }
+
+    /** Returns whether any file has a number of at most {@code number}. */
+    boolean hasFileUpTo(int number) {
+        return !orphanNumbers.isEmpty() || segmentsByNumber.keySet().stream().anyMatch(other -> other <= number);
+    }
+
+    /** Makes the names of the new, synced segments durable, and adds each changed usage to {@code batch}. */
+    void prepareChanges(IndexStore.Batch batch, Set<Integer> victimNumbers) throws IOException {
+        if (!newSegments.isEmpty()) {
+            directory.syncDirectory();
+        }
+        for (Segment segment : newSegments) {
+            batch.writeValue(IndexTable.SEGMENTS, Ints.toByteArray(segment.number), segment.usage.encodeUsage());
+        }
+        for (Segment segment : liveSegments) {
+            SegmentUsage usage = segment.usage.subtractLiveBytes(segment.freedBytes.get());
+            boolean isVictim = victimNumbers.contains(segment.number);
+            if (usage.liveBytes() < 0 || (isVictim && usage.liveBytes() > 0)) {
+                throw new InvariantViolationError("Wrong live size: segmentNumber=%d, isVictim=%b, usage=%s"
+                        .formatted(segment.number, isVictim, usage));
+            }
+            if (!usage.equals(segment.usage)) {
+                batch.writeValue(
+                        IndexTable.SEGMENTS,
+                        Ints.toByteArray(segment.number),
+                        usage.liveBytes() == 0 ? null : usage.encodeUsage());
+            }
+        }
+    }
+
+    /** Called once the batch of {@link #prepareChanges} is committed. */
+    void commitChanges(int checkpointNumber) {
+        for (Segment segment : liveSegments) {
+            segment.usage = segment.usage.subtractLiveBytes(segment.freedBytes.getAndSet(0));
+            if (segment.usage.liveBytes() == 0) {
+                segment.endCheckpoint = checkpointNumber;
+                deadSegments.add(segment);
+            }
+        }
+        liveSegments.removeIf(segment -> segment.endCheckpoint == checkpointNumber);
+        newSegments.forEach(segment -> segmentsByNumber.put(segment.number, segment));
+        liveSegments.addAll(newSegments);
+        newSegments.clear();
+        updateTotals();
+    }
+
+    void discardChanges() throws IOException {
+        liveSegments.forEach(segment -> segment.freedBytes.set(0));
+        while (!newSegments.isEmpty()) {
+            newSegments.removeLast().deleteFile();
+        }
+    }
+
+    /** Deletes the dead segments that are not {@code isNeeded}. A file that a power loss brings back is an orphan. */
+    void deleteDeadSegments(Predicate<Segment> isNeeded) throws IOException {
+        for (Segment segment : deadSegments.stream().filter(isNeeded.negate()).toList()) {
+            deadSegments.remove(segment);
+            segmentsByNumber.remove(segment.number);
+            segment.deleteFile();
+            fileBytes = getFileBytes() - segment.usage.getFileBytes();
+        }
+    }
+
+    void deleteOrphans() throws IOException {
+        while (!orphanNumbers.isEmpty()) {
+            directory.deleteFile(Segment.formatName(orphanNumbers.removeFirst()));
+        }
+    }
+
+    long getFileBytes() {
+        return fileBytes;
+    }
+
+    long getGarbageBytes() {
+        return garbageBytes;
+    }
+
+    private void updateTotals() {
+        fileBytes = segmentsByNumber.values().stream()
+                .mapToLong(segment -> segment.usage.getFileBytes())
+                .sum();
+        garbageBytes = liveSegments.stream()
+                .mapToLong(segment -> segment.usage.getGarbageBytes())
+                .sum();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Segment segment : Iterables.concat(segmentsByNumber.values(), newSegments)) {
+            segment.getFile().close();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package io.kopra.storage.groupstore;
+
+import io.kopra.storage.wal.WalFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the records of one checkpoint to new segments. Its threads share the writer. */
+final class SegmentWriter {
+    /** A whole file written back at once would queue ahead of the WAL's next sync. */
+    private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+
+    private final SegmentSet segments;
+    private final ByteBuffer buffer;
+    private final int segmentBytes;
+    private final int checkpointNumber;
+    private final long creationMillis;
+
+    private @Nullable Segment segment;
+    private SegmentSummary summary = new SegmentSummary();
+    private int writtenBytes;
+    private int syncedBytes;
+
+    /** {@code buffer} consists of aligned blocks. */
+    SegmentWriter(SegmentSet segments, ByteBuffer buffer, int segmentBytes, int checkpointNumber, long creationMillis) {
+        this.segments = segments;
+        this.buffer = buffer.clear();
+        this.segmentBytes = segmentBytes;
+        this.checkpointNumber = checkpointNumber;
+        this.creationMillis = creationMillis;
+    }
+
+    /** Returns the address of the record. {@code firstKey} is null for a delta. */
+    synchronized long appendPage(ByteBuffer record, GroupKey group, byte @Nullable [] firstKey) throws IOException {
+        if (segment == null) {
+            segment = segments.createSegment(checkpointNumber);
+        }
+        summary.addPage(group, firstKey);
+        long address = appendRecord(segment, record);
+        if (writtenBytes + buffer.position() >= segmentBytes) {
+            finishSegment();
+        }
+        return address;
+    }
+
+    /** Completes and syncs the current segment, if there is one. */
+    synchronized void finishSegment() throws IOException {
+        Segment finished = segment;
+        if (finished == null) {
+            return;
+        }
+        int pageBytes = writtenBytes + buffer.position();
+        byte[] content = summary.encodeSummary();
+        ByteBuffer record = new RecordCodec().encodeRecord(content, content.length);
+        finished.usage = new SegmentUsage(pageBytes, record.limit(), pageBytes, creationMillis);
+        appendRecord(finished, record);
+        buffer.put(new byte[-buffer.position() & (WalFile.BLOCK_BYTES - 1)]);
+        writeBuffer(finished);
+        finished.getFile().syncData();
+        segment = null;
+        summary = new SegmentSummary();
+        writtenBytes = 0;
+        syncedBytes = 0;
+    }
+
+    private long appendRecord(Segment target, ByteBuffer record) throws IOException {
+        long address = PageRef.createAddress(target.number, writtenBytes + buffer.position());
+        RecordCodec.toggleAddress(record, address);
+        for (int offset = 0, partBytes; offset < record.limit(); offset += partBytes) {
+            if (!buffer.hasRemaining()) {
+                writeBuffer(target);
+            }
+            partBytes = Math.min(buffer.remaining(), record.limit() - offset);
+            buffer.put(buffer.position(), record, offset, partBytes).position(buffer.position() + partBytes);
+        }
+        return address;
+    }
+
+    /** A failure leaves the writer usable, because other threads of the failed checkpoint may still call it. */
+    private void writeBuffer(Segment target) throws IOException {
+        target.getFile().writeBlocks(writtenBytes, buffer.slice(0, buffer.position()));
+        writtenBytes += buffer.position();
+        buffer.clear();
+        if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+            target.getFile().syncData();
+            syncedBytes = writtenBytes;
+        }
+    }
+}

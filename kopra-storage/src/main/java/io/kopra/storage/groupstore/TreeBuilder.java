@@ -1,0 +1,111 @@
+package io.kopra.storage.groupstore;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds B-trees from left to right, out of rows and existing subtrees. */
+final class TreeBuilder {
+    final PageReader reader;
+    final PageWriter writer;
+    private final int targetPageBytes;
+    private final int maxPageBytes;
+
+    /** By level, the entries that are in no page yet. Those of a lower level follow those of a higher one. */
+    private final List<PageBuilder> levels = new ArrayList<>();
+
+    TreeBuilder(PageReader reader, PageWriter writer, int targetPageBytes) {
+        this.reader = reader;
+        this.writer = writer;
+        this.targetPageBytes = targetPageBytes;
+        this.maxPageBytes = targetPageBytes + targetPageBytes / 2;
+    }
+
+    void addRow(RowCursor row) throws IOException {
+        getLevel(0).addRow(row);
+        splitLevel(0);
+    }
+
+    void addRows(Page leaf, int startIndex, int endIndex) throws IOException {
+        getLevel(0).addEntries(leaf, startIndex, endIndex);
+        splitLevel(0);
+    }
+
+    /** Adds a subtree. Its top page is merged with the preceding entries if those are too few for a page. */
+    void addSubtree(byte[] firstKey, PageRef subtree) throws IOException {
+        int level = subtree.level();
+        for (int lower = 0; lower < level; lower++) {
+            flushLevel(lower);
+        }
+        PageBuilder pending = getLevel(level);
+        int pendingBytes = pending.measurePage(pending.getEntryCount());
+        if (pending.getEntryCount() > 0
+                && pendingBytes < targetPageBytes / 4
+                && pendingBytes + subtree.pageBytes() <= maxPageBytes) {
+            try (Page page = reader.readPage(subtree, Access.CHECKPOINT)) {
+                pending.addEntries(page, 0, page.getEntryCount());
+            }
+            writer.freePage(subtree);
+        } else {
+            flushLevel(level);
+            addChild(firstKey, writer.evacuatePage(subtree, firstKey));
+        }
+    }
+
+    /** Returns the root, or null if nothing was added. The builder is then ready for the next tree. */
+    @Nullable
+    PageRef finishTree() throws IOException {
+        for (int level = 0; level < levels.size(); level++) {
+            PageBuilder pending = levels.get(level);
+            if (pending.getEntryCount() > 0 && isEmptyAbove(level)) {
+                return level > 0 && pending.getEntryCount() == 1
+                        ? pending.removeOnlyChild()
+                        : pending.writePage(pending.getEntryCount(), writer);
+            }
+            flushLevel(level);
+        }
+        return null;
+    }
+
+    private boolean isEmptyAbove(int level) {
+        for (int higher = level + 1; higher < levels.size(); higher++) {
+            if (levels.get(higher).getEntryCount() > 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Splits only well above the target size, so that the remainder is no small page. A large row gets its own leaf. */
+    private void splitLevel(int level) throws IOException {
+        PageBuilder pending = getLevel(level);
+        int minCount = level == 0 ? 1 : 2;
+        while (pending.getEntryCount() > minCount && pending.measurePage(pending.getEntryCount()) > maxPageBytes) {
+            int count = minCount;
+            while (pending.measurePage(count + 1) <= targetPageBytes) {
+                count++;
+            }
+            addChild(pending.copyFirstKey(), pending.writePage(count, writer));
+        }
+    }
+
+    private void flushLevel(int level) throws IOException {
+        PageBuilder pending = getLevel(level);
+        if (pending.getEntryCount() > 0) {
+            addChild(pending.copyFirstKey(), pending.writePage(pending.getEntryCount(), writer));
+        }
+    }
+
+    private void addChild(byte[] firstKey, PageRef child) throws IOException {
+        getLevel(child.level() + 1).addChild(firstKey, child);
+        splitLevel(child.level() + 1);
+    }
+
+    private PageBuilder getLevel(int level) {
+        while (levels.size() <= level) {
+            levels.add(new PageBuilder(levels.size()));
+        }
+        return levels.get(level);
+    }
+}

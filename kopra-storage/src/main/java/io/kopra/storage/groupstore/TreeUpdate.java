@@ -1,0 +1,146 @@
+package io.kopra.storage.groupstore;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One copy-on-write pass over a B-tree: it deletes ranges, then applies rows and tombstones, and shares all other subtrees. */
+final class TreeUpdate {
+    /** Decides about the changes to a leaf that nothing else rewrites. */
+    interface ChangeFilter {
+        ChangeFilter NONE = (_, _) -> false;
+
+        /** Either consumes the changes below {@code end} and returns true, or leaves the cursor where it is. */
+        boolean tryRetainChanges(RowCursor changes, byte @Nullable [] end);
+    }
+
+    private final PageReader reader;
+    private final PageWriter writer;
+    private final TreeBuilder builder;
+    private final RowCursor changes;
+    private final ChangeFilter filter;
+    private final List<KeyRange> deletedRanges;
+    private final Set<Long> rewrittenAddresses;
+    private int rangeIndex;
+
+    /**
+     * Prepares the pass.
+     *
+     * @param changes at its first row
+     * @param deletedRanges disjoint and in key order
+     * @param rewrittenAddresses inner pages to rewrite in any case, because they or their descendants must move
+     */
+    TreeUpdate(
+            TreeBuilder builder,
+            RowCursor changes,
+            ChangeFilter filter,
+            List<KeyRange> deletedRanges,
+            Set<Long> rewrittenAddresses) {
+        this.reader = builder.reader;
+        this.writer = builder.writer;
+        this.builder = builder;
+        this.changes = changes;
+        this.filter = filter;
+        this.deletedRanges = deletedRanges;
+        this.rewrittenAddresses = rewrittenAddresses;
+    }
+
+    /** Returns the new root, and frees the pages that it does not share. Null is the empty tree. */
+    @Nullable
+    PageRef updateTree(@Nullable PageRef root) throws IOException {
+        if (root == null) {
+            addChanges(null);
+        } else if (root.level() == 0 && writer.isVictim(root)) {
+            // A moved page is listed with its first key, which no parent has in this case.
+            rewritePage(root, null);
+        } else {
+            updateSubtree(root, Keys.EMPTY, null);
+        }
+        return builder.finishTree();
+    }
+
+    /** The subtree's keys are at least {@code firstKey}, and below {@code end} unless that is null. */
+    private void updateSubtree(PageRef subtree, byte[] firstKey, byte @Nullable [] end) throws IOException {
+        KeyRange range = findRangeEndingAbove(firstKey);
+        if (range != null
+                && end != null
+                && Arrays.compareUnsigned(range.start(), firstKey) <= 0
+                && Arrays.compareUnsigned(end, range.end()) <= 0) {
+            writer.freeSubtree(subtree);
+            addChanges(end);
+        } else if ((range != null && (end == null || Arrays.compareUnsigned(range.start(), end) < 0))
+                || (subtree.level() > 0 && rewrittenAddresses.contains(subtree.address()))
+                || (changes.isBelow(end) && (subtree.level() > 0 || !filter.tryRetainChanges(changes, end)))) {
+            rewritePage(subtree, end);
+        } else {
+            builder.addSubtree(firstKey, subtree);
+        }
+    }
+
+    private void rewritePage(PageRef ref, byte @Nullable [] end) throws IOException {
+        try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+            if (ref.level() == 0) {
+                mergeLeaf(page, end);
+            } else {
+                int lastIndex = page.getEntryCount() - 1;
+                byte[] firstKey = page.copyKey(0);
+                for (int index = 0; index < lastIndex; index++) {
+                    byte[] nextKey = page.copyKey(index + 1);
+                    updateSubtree(page.getChild(index), firstKey, nextKey);
+                    firstKey = nextKey;
+                }
+                updateSubtree(page.getChild(lastIndex), firstKey, end);
+            }
+        }
+        writer.freePage(ref);
+    }
+
+    private void mergeLeaf(Page leaf, byte @Nullable [] end) throws IOException {
+        int index = 0;
+        while (index < leaf.getEntryCount() && changes.isBelow(end)) {
+            int found = leaf.searchKey(changes.copyKey());
+            addSurvivingRows(leaf, index, found < 0 ? ~found : found);
+            index = found < 0 ? ~found : found + 1;
+            addChange();
+        }
+        addSurvivingRows(leaf, index, leaf.getEntryCount());
+        addChanges(end);
+    }
+
+    private void addSurvivingRows(Page leaf, int startIndex, int endIndex) throws IOException {
+        for (int index = startIndex; index < endIndex; ) {
+            KeyRange range = rangeIndex == deletedRanges.size() ? null : findRangeEndingAbove(leaf.copyKey(index));
+            if (range == null) {
+                builder.addRows(leaf, index, endIndex);
+                return;
+            }
+            builder.addRows(leaf, index, Math.clamp(leaf.findCeiling(range.start()), index, endIndex));
+            index = leaf.findCeiling(range.end());
+        }
+    }
+
+    /** The keys of successive calls must not descend. */
+    private @Nullable KeyRange findRangeEndingAbove(byte[] key) {
+        for (; rangeIndex < deletedRanges.size(); rangeIndex++) {
+            if (Arrays.compareUnsigned(deletedRanges.get(rangeIndex).end(), key) > 0) {
+                return deletedRanges.get(rangeIndex);
+            }
+        }
+        return null;
+    }
+
+    private void addChanges(byte @Nullable [] end) throws IOException {
+        while (changes.isBelow(end)) {
+            addChange();
+        }
+    }
+
+    private void addChange() throws IOException {
+        if (!changes.isTombstone()) {
+            builder.addRow(changes);
+        }
+        changes.advanceRow();
+    }
+}

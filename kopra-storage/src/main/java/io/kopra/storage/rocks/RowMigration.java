@@ -1,0 +1,90 @@
+package io.kopra.storage.rocks;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.storage.groupstore.GroupStore;
+import io.kopra.storage.groupstore.IndexStore;
+import io.kopra.storage.groupstore.IndexTable;
+import io.kopra.storage.groupstore.KeyRange;
+import io.kopra.storage.groupstore.StoreProgress;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Copies the column family {@code rows} of format 1 into the group store, and then drops it. Until that atomic drop the
+ * column family is unchanged and the store takes no other write, so a crash only repeats a part of the copy.
+ */
+record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore index, GroupStore store) {
+    private static final System.Logger LOGGER = System.getLogger(RowMigration.class.getName());
+    private static final int WRITE_BYTES = 16 << 10;
+    private static final int MIB = 1 << 20;
+
+    /** Pages have no prefix compression, so they may be larger than the files that they replace. */
+    private static final double SPACE_FACTOR = 1.25;
+
+    /** Above every group key, because no shard number begins with this byte. */
+    private static final byte[] GROUPS_END = {(byte) 0xFF};
+
+    void migrateRows(long freeBytes) throws IOException {
+        try {
+            long rowBytes = database.getLongProperty(rows, "rocksdb.live-sst-files-size")
+                    + database.getLongProperty(rows, "rocksdb.live-blob-file-size");
+            long neededBytes =
+                    (long) (rowBytes * SPACE_FACTOR) - store.readStatistics().tableFileBytes();
+            if (neededBytes > freeBytes) {
+                throw new IOException(
+                        "Migrating the rows to the current format needs %d MiB of free disk space, but %d MiB are free"
+                                .formatted(Math.ceilDiv(neededBytes, MIB), freeBytes / MIB));
+            }
+            LOGGER.log(System.Logger.Level.INFO, "Migrating {0} MiB of rows to the current format", rowBytes / MIB);
+            copyRows();
+            store.writeCheckpoint();
+            if (!index.flushBatches()) {
+                throw new IOException("RocksDB did not flush the migrated rows; start the node again to continue");
+            }
+            database.dropColumnFamily(rows);
+            database.destroyColumnFamilyHandle(rows);
+        } catch (RocksDBException e) {
+            throw RocksFailures.translateFailure(e);
+        }
+    }
+
+    private void copyRows() throws IOException, RocksDBException {
+        StoreProgress progress = index.readProgress();
+        try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+                RocksIterator iterator = database.newIterator(rows, options)) {
+            iterator.seek(findLastCopiedGroup());
+            while (iterator.isValid()) {
+                List<StoreWrite> writes = new ArrayList<>();
+                for (int sizeBytes = 0; iterator.isValid() && sizeBytes < WRITE_BYTES; iterator.next()) {
+                    ByteString key = UnsafeByteOperations.unsafeWrap(iterator.key());
+                    ByteString value = UnsafeByteOperations.unsafeWrap(iterator.value());
+                    writes.add(new StoreWrite.Put(Table.ROWS, key, value));
+                    sizeBytes += key.size() + value.size();
+                }
+                store.applyWrites(writes, progress);
+            }
+            iterator.status();
+        }
+    }
+
+    /** The copy is in key order, so an interrupted one has completed all groups before the last that it stored. */
+    private byte[] findLastCopiedGroup() {
+        List<ByteString> keys = new ArrayList<>();
+        try (IndexStore.View view = index.openView()) {
+            view.scanRange(IndexTable.GROUPS, new KeyRange(new byte[0], GROUPS_END), true, (key, _) -> {
+                keys.add(key);
+                return false;
+            });
+        }
+        return ByteString.copyFrom(keys).toByteArray();
+    }
+}

@@ -1,0 +1,318 @@
+package io.kopra.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.storage.groupstore.GroupStore;
+import io.kopra.storage.groupstore.GroupStoreSettings;
+import io.kopra.storage.groupstore.MemorySource;
+import io.kopra.storage.groupstore.NativeMemory;
+import io.kopra.storage.groupstore.StoreModel;
+import io.kopra.storage.groupstore.StoreProgress;
+import io.kopra.storage.groupstore.StoreResources;
+import io.kopra.storage.rocks.RocksIndex;
+import io.kopra.storage.rocks.RocksLibrary;
+import io.kopra.storage.wal.LocalWalDirectory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteOptions;
+
+/** Tests the store with RocksDB, real files, native memory and threads. */
+@Timeout(600)
+class LocalStoreTest {
+    private static final int ROUND_COUNT = Integer.getInteger("roundCount", 1_000);
+
+    @TempDir
+    Path path;
+
+    private DataDirectory directory;
+
+    @BeforeEach
+    void openDirectory() throws IOException {
+        directory = DataDirectory.open(path);
+        RocksLibrary.loadLibrary(path);
+    }
+
+    @AfterEach
+    void closeDirectory() throws IOException {
+        directory.close();
+    }
+
+    /** One reader is interrupted all the time, as the thread of a procedure may be. */
+    @Test
+    void matchesModelUnderConcurrentReadsAndCheckpoints() throws Exception {
+        GroupStoreSettings settings = new GroupStoreSettings(16 << 10, 64 << 10, 256, 2 << 10, 16 << 10);
+        AtomicLong nowMillis = new AtomicLong();
+        AtomicBoolean isWriting = new AtomicBoolean(true);
+        Executor executor = task -> Thread.ofPlatform().daemon().start(task);
+        Map<ByteString, StoreModel> modelsByRound = new ConcurrentHashMap<>();
+        try (RocksIndex index = openIndex();
+                GroupStore store = GroupStore.open(
+                        settings,
+                        new StoreResources(
+                                LocalWalDirectory.createForSyncedFiles(directory.createPagesDirectory()),
+                                index,
+                                new NativeMemory(path.resolve("spill")),
+                                () -> Instant.ofEpochMilli(nowMillis.get()),
+                                executor,
+                                _ -> {}))) {
+            List<FutureTask<Void>> tasks = new ArrayList<>();
+            for (int seed = 0; seed < 2; seed++) {
+                SplittableRandom readerRandom = new SplittableRandom(seed);
+                tasks.add(repeatWhile(isWriting, () -> compareReads(store, readerRandom, modelsByRound)));
+            }
+            tasks.add(repeatWhile(isWriting, () -> {
+                store.awaitMaintenance(Duration.ofMillis(1));
+                store.runMaintenance(false);
+            }));
+            List<Thread> threads =
+                    tasks.stream().map(Thread.ofPlatform().daemon()::start).toList();
+            try {
+                StoreModel model = new StoreModel();
+                SplittableRandom random = new SplittableRandom(1);
+                for (int round = 1; round <= ROUND_COUNT; round++) {
+                    List<StoreWrite> writes = model.createWrites(random);
+                    writes.add(new StoreWrite.Put(Table.METADATA, StoreKeys.GROUP_END, TestBatches.createKey(round)));
+                    modelsByRound.put(TestBatches.createKey(round), model.copyModel());
+                    store.applyWrites(writes, new StoreProgress(round, round));
+                    nowMillis.addAndGet(2_000);
+                    threads.getFirst().interrupt();
+                }
+                try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+                    model.compareAllRows(snapshot);
+                }
+            } finally {
+                isWriting.set(false);
+            }
+            for (FutureTask<Void> task : tasks) {
+                task.get();
+            }
+        }
+    }
+
+    private interface Step {
+        void runStep() throws Exception;
+    }
+
+    private static FutureTask<Void> repeatWhile(AtomicBoolean condition, Step step) {
+        return new FutureTask<>(() -> {
+            while (condition.get()) {
+                step.runStep();
+            }
+            return null;
+        });
+    }
+
+    private static void compareReads(
+            GroupStore store, SplittableRandom random, Map<ByteString, StoreModel> modelsByRound) {
+        try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+            ByteString round = snapshot.getValue(Table.METADATA, StoreKeys.GROUP_END);
+            for (int count = round == null ? 0 : 1 << random.nextInt(12); count > 0; count--) {
+                modelsByRound.get(round).compareRandomReads(random, snapshot);
+            }
+        }
+    }
+
+    @Test
+    void deletesLargeRangeOfIndexAndKeepsLaterPuts() throws IOException {
+        int keyCount = 10_000;
+        applyAndClose(LongStream.range(0, keyCount)
+                .mapToObj(LocalStoreTest::createPut)
+                .toList());
+        applyAndClose(List.of(createPut(5), createRangeDelete(1, keyCount - 1), createPut(7)));
+
+        assertThat(listKeys())
+                .containsExactly(
+                        TestBatches.createKey(0), TestBatches.createKey(7), TestBatches.createKey(keyCount - 1));
+    }
+
+    @Test
+    void deletesKeyBehindManyTombstones() throws IOException {
+        int keyCount = 10_000;
+        applyAndClose(createDeletes(keyCount));
+        applyAndClose(List.of(createPut(keyCount), createPut(keyCount + 1), createPut(keyCount + 2)));
+        applyAndClose(List.of(createRangeDelete(0, keyCount + 1), createRangeDelete(keyCount + 2, keyCount + 3)));
+
+        assertThat(listKeys()).containsExactly(TestBatches.createKey(keyCount + 1));
+    }
+
+    @Test
+    @Timeout(30)
+    void compactsTombstonesOfDeleteHeavyTableWithoutFurtherWrites() throws Exception {
+        applyAndClose(
+                LongStream.range(0, 20_000).mapToObj(LocalStoreTest::createPut).toList());
+        try (LocalStore store = openStore()) {
+            store.groups().applyWrites(createDeletes(20_000), StoreProgress.EMPTY);
+            store.groups().writeCheckpoint();
+            while (store.readStatistics().tableFileBytes() >= 10_000) {
+                Thread.sleep(10);
+            }
+        }
+        assertThat(listKeys()).isEmpty();
+    }
+
+    @Test
+    void refusesUnknownTableFormatWithoutReportingDamage() throws IOException {
+        applyAndClose(List.of(createPut(1)));
+        for (Path file : listStoreFiles(".sst")) {
+            // A table file ends with its format version, in 4 little-endian bytes, and an 8-byte magic number.
+            byte[] content = Files.readAllBytes(file);
+            assertThat(content[content.length - 12]).isEqualTo((byte) 7);
+            content[content.length - 12] = 99;
+            Files.write(file, content);
+        }
+        assertThatThrownBy(this::openStore)
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("a format that this build cannot read");
+    }
+
+    @Test
+    void migratesRowsOfFormat1DespitePowerLossAtAnyPoint() throws Exception {
+        SplittableRandom random = new SplittableRandom(1);
+        StoreModel model = writeFormat1Store(random);
+        GroupStoreSettings settings = new GroupStoreSettings(16 << 10, 64 << 10, 1 << 10, 4 << 10, 1 << 20);
+        FaultyDirectory pages = new FaultyDirectory();
+        int crashCount = 0;
+        while (true) {
+            try (RocksIndex index = openIndex();
+                    GroupStore store = GroupStore.open(
+                            settings,
+                            new StoreResources(
+                                    pages, index, MemorySource.HEAP, InstantSource.system(), Runnable::run, _ -> {}))) {
+                if (crashCount == 0) {
+                    assertThatThrownBy(() -> index.migrateRows(store, 0))
+                            .hasMessageContaining("needs 1 MiB of free disk space, but 0 MiB are free");
+                }
+                pages.scheduleFailure(crashCount);
+                index.migrateRows(store, Long.MAX_VALUE);
+                pages.scheduleFailure(-1);
+                assertThat(store.readFlushedProgress()).isEqualTo(new StoreProgress(9, 7));
+                try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+                    model.compareAllRows(snapshot);
+                }
+                break;
+            } catch (IOException e) {
+                assertThat(e).hasMessage("Injected failure");
+                pages.losePower(random);
+                crashCount++;
+            }
+        }
+        assertThat(crashCount).isGreaterThan(5);
+        assertThat(listStoreFiles(".blob")).isEmpty();
+    }
+
+    @Test
+    void reportsMissingBlobFileOfFormat1() throws Exception {
+        writeFormat1Store(new SplittableRandom(1));
+        Files.delete(listStoreFiles(".blob").getFirst());
+        assertThatThrownBy(this::openStore).isInstanceOf(DataDamageException.class);
+    }
+
+    private StoreModel writeFormat1Store(SplittableRandom random) throws Exception {
+        StoreModel model = new StoreModel();
+        for (int round = 0; round < 1_000; round++) {
+            model.createWrites(random);
+        }
+        try (RocksDB database = RocksDB.open(directory.createStoreDirectory().toString());
+                ColumnFamilyOptions blobOptions =
+                        new ColumnFamilyOptions().setEnableBlobFiles(true).setMinBlobSize(512);
+                ColumnFamilyOptions plainOptions = new ColumnFamilyOptions();
+                WriteOptions withoutWal = new WriteOptions().setDisableWAL(true)) {
+            database.put(
+                    withoutWal,
+                    "progress".getBytes(StandardCharsets.UTF_8),
+                    ByteBuffer.allocate(16).putLong(9).putLong(7).array());
+            for (Table table : Table.values()) {
+                ColumnFamilyHandle family = database.createColumnFamily(new ColumnFamilyDescriptor(
+                        table.name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8),
+                        table == Table.ROWS ? blobOptions : plainOptions));
+                for (Map.Entry<ByteString, ByteString> row :
+                        model.tables().get(table).entrySet()) {
+                    database.put(
+                            family,
+                            withoutWal,
+                            row.getKey().toByteArray(),
+                            row.getValue().toByteArray());
+                }
+            }
+        }
+        return model;
+    }
+
+    private RocksIndex openIndex() throws IOException {
+        return RocksIndex.open(directory.createStoreDirectory(), StorageSettings.MIN_MEMORY_BYTES, _ -> {});
+    }
+
+    private LocalStore openStore() throws IOException {
+        return LocalStore.open(directory, StorageSettings.MIN_MEMORY_BYTES, _ -> {});
+    }
+
+    private void applyAndClose(List<StoreWrite> writes) throws IOException {
+        try (LocalStore store = openStore()) {
+            store.groups().applyWrites(writes, StoreProgress.EMPTY);
+        }
+    }
+
+    private List<ByteString> listKeys() throws IOException {
+        List<ByteString> keys = new ArrayList<>();
+        try (LocalStore store = openStore();
+                StoreSnapshot snapshot = store.groups().acquireSnapshot()) {
+            snapshot.scanRange(Table.ENTRIES, ByteString.EMPTY, StoreKeys.GROUP_END, false, (key, _) -> keys.add(key));
+        }
+        return keys;
+    }
+
+    private List<Path> listStoreFiles(String suffix) throws IOException {
+        Path storePath = directory.createStoreDirectory();
+        return DurableFiles.listNames(storePath).stream()
+                .filter(name -> name.endsWith(suffix))
+                .map(storePath::resolve)
+                .toList();
+    }
+
+    private static List<StoreWrite> createDeletes(int keyCount) {
+        return LongStream.range(0, keyCount)
+                .<StoreWrite>mapToObj(index -> new StoreWrite.Delete(Table.ENTRIES, TestBatches.createKey(index)))
+                .toList();
+    }
+
+    private static StoreWrite createPut(long index) {
+        return new StoreWrite.Put(Table.ENTRIES, TestBatches.createKey(index), ByteString.EMPTY);
+    }
+
+    private static StoreWrite createRangeDelete(long startIndex, long endIndex) {
+        return new StoreWrite.DeleteRange(
+                Table.ENTRIES, TestBatches.createKey(startIndex), TestBatches.createKey(endIndex));
+    }
+}

@@ -242,6 +242,15 @@ public final class Node {
         return startupCheck == null ? NodeState.EMPTY : NodeState.STARTING;
     }
 
+    /** Moves the state of every group from the WAL to the store, if the node is running, and then runs {@code onStored}. */
+    public void storeAllGroups(Runnable onStored) {
+        if (getState() == NodeState.RUNNING) {
+            getRunningNode().getRoles().context.replicas().storeAllReplicas(onStored);
+        } else {
+            onStored.run();
+        }
+    }
+
     /** Describes the local replica. Throws {@link KopraException} if the node is not running or the id is invalid. */
     public void describeReplica(String groupId, boolean includesChecksum, Consumer<ReplicaStatus> onStatus) {
         describeReplica(

@@ -117,6 +117,7 @@ final class NodeInstance {
             storage.close();
             throw e;
         }
+        storage.startErasures(onStored -> reactor.submitEvent(Priority.CONTROL, () -> node.storeAllGroups(onStored)));
         reactor.start(this::finishIteration);
     }
 
@@ -190,7 +191,8 @@ final class NodeInstance {
                         node,
                         this::readStatusWithUsage,
                         new StatusCollector(config.network(), monitor::getShardMap),
-                        new BackupTasks(config.network(), monitor::getShardMap)),
+                        new BackupTasks(config.network(), monitor::getShardMap),
+                        storage::eraseDeletedData),
                 network);
     }
 

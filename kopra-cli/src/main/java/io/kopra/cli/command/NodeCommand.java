@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Drain.class,
             NodeCommand.Decommission.class,
             NodeCommand.Replace.class,
+            EraseCommand.class,
             NodeCommand.ForceStart.class,
             NodeCommand.Recover.class
         })

@@ -13,11 +13,6 @@ public interface StoreSnapshot extends AutoCloseable {
     @Nullable
     ByteString getValue(Table table, ByteString key);
 
-    /** Returns whether a get of this key in {@link Table#ROWS} would be answered from memory now. It never blocks. */
-    default boolean isRowCached(ByteString key) {
-        return false;
-    }
-
     /** Visits the keys from {@code start} up to, and excluding, {@code end}, in unsigned byte order or its reverse. */
     void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor);
 
@@ -26,13 +21,8 @@ public interface StoreSnapshot extends AutoCloseable {
      *
      * @throws CacheMissException if {@code mode} forbids a read that the answer needs
      */
-    default @Nullable ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
-        ByteString storedKey = groupKey.concat(key);
-        if (mode == ReadMode.CACHE_ONLY && !isRowCached(storedKey)) {
-            throw CacheMissException.INSTANCE;
-        }
-        return getValue(Table.ROWS, storedKey);
-    }
+    @Nullable
+    ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode);
 
     /**
      * Scans the rows of the group with {@code groupKey}, as {@link #scanRange} does. The bounds and the visited keys
@@ -40,23 +30,13 @@ public interface StoreSnapshot extends AutoCloseable {
      *
      * @throws CacheMissException if {@code mode} forbids a read that the scan needs, possibly after some rows were visited
      */
-    default void scanRows(
+    void scanRows(
             ByteString groupKey,
             ByteString start,
             ByteString end,
             boolean isReverse,
             ReadMode mode,
-            RowVisitor visitor) {
-        if (mode == ReadMode.CACHE_ONLY) {
-            throw CacheMissException.INSTANCE;
-        }
-        scanRange(
-                Table.ROWS,
-                groupKey.concat(start),
-                groupKey.concat(end),
-                isReverse,
-                (key, value) -> visitor.visitRow(key.substring(groupKey.size()), value));
-    }
+            RowVisitor visitor);
 
     /** Called exactly once for each {@link Storage#acquireSnapshot}, after the last read. */
     @Override

@@ -3,6 +3,7 @@ package io.kopra.core.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
@@ -84,6 +85,22 @@ class RecoveryTest {
             return key.equals(StoreKeys.NODE_RECORD)
                     ? NodeRecord.newBuilder().setShardCount(1).build().toByteString()
                     : null;
+        }
+
+        @Override
+        public ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
+            throw new AssertionError("Recovery reads no rows");
+        }
+
+        @Override
+        public void scanRows(
+                ByteString groupKey,
+                ByteString start,
+                ByteString end,
+                boolean isReverse,
+                ReadMode mode,
+                RowVisitor visitor) {
+            throw new AssertionError("Recovery reads no rows");
         }
 
         @Override

@@ -10,12 +10,15 @@ import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.CollectStatusesRequest;
 import io.kopra.api.proto.CollectStatusesResponse;
 import io.kopra.api.proto.DescribeReplicaRequest;
+import io.kopra.api.proto.EraseDeletedDataRequest;
+import io.kopra.api.proto.EraseDeletedDataResponse;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.InitializeResponse;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.RequestError;
@@ -24,6 +27,7 @@ import io.kopra.core.Node;
 import io.kopra.server.loop.Priority;
 import io.kopra.server.loop.Reactor;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,6 +42,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     private final Supplier<NodeStatus> statusReader;
     private final StatusCollector statusCollector;
     private final BackupTasks backupTasks;
+    private final Supplier<CompletableFuture<Void>> eraser;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
 
     /** {@code statusReader} is called on the event loop. */
@@ -46,7 +51,9 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
             Node node,
             Supplier<NodeStatus> statusReader,
             StatusCollector statusCollector,
-            BackupTasks backupTasks) {
+            BackupTasks backupTasks,
+            Supplier<CompletableFuture<Void>> eraser) {
+        this.eraser = eraser;
         this.reactor = reactor;
         this.node = node;
         this.statusReader = statusReader;
@@ -113,6 +120,23 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     @Override
     public void runBackupTask(BackupTask task, StreamObserver<BackupTaskResult> responses) {
         backupTasks.startTask(task, (ServerCallStreamObserver<BackupTaskResult>) responses);
+    }
+
+    @Override
+    public void eraseDeletedData(EraseDeletedDataRequest request, StreamObserver<EraseDeletedDataResponse> responses) {
+        runOnLoop(Priority.CONTROL, responses, onResult -> {
+            NodeState state = node.getStatus().getState();
+            if (state != NodeState.RUNNING) {
+                throw new KopraException(ErrorCode.UNAVAILABLE, "The node is in state " + state);
+            }
+            CompletableFuture<?> _ = eraser.get().whenComplete((_, failure) -> {
+                if (failure == null) {
+                    onResult.accept(EraseDeletedDataResponse.getDefaultInstance());
+                } else {
+                    sendError(responses, Status.UNAVAILABLE, failure.getMessage());
+                }
+            });
+        });
     }
 
     private <T> void runOnLoop(Priority priority, StreamObserver<T> responses, Consumer<Consumer<T>> operation) {

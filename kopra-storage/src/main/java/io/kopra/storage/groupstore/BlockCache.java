@@ -96,7 +96,7 @@ final class BlockCache implements AutoCloseable {
                 if (isUse && credits < MAX_CREDITS) {
                     chunk.buffer.put(offset + CREDITS_FIELD, (byte) Math.max(credits + 1, computeCredits(sizeBytes)));
                 }
-return new PinnedBytes(chunk.buffer, offset + HEADER_BYTES, sizeBytes, chunk.pinCount);
+                return new PinnedBytes(chunk.buffer, offset + HEADER_BYTES, sizeBytes, chunk.pinCount);
             }
             chunk.pinCount.decrementAndGet();
         }

@@ -103,17 +103,6 @@ final class GroupSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public boolean isRowCached(ByteString key) {
-        ByteString groupKey = GroupKey.extractGroupKey(key);
-        try {
-            getRow(groupKey, key.substring(groupKey.size()), ReadMode.CACHE_ONLY);
-            return true;
-        } catch (CacheMissException e) {
-            return false;
-        }
-    }
-
-    @Override
     public void scanRange(Table table, ByteString start, ByteString end, boolean isReverse, RowVisitor visitor) {
         if (table == Table.ROWS) {
             ByteString groupKey = GroupKey.extractSharedGroupKey(start, end);

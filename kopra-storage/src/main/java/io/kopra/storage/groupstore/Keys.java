@@ -33,7 +33,8 @@ final class Keys {
         return leftBytes - right.length;
     }
 
-    static int compareKeys(ByteBuffer left, int leftOffset, int leftBytes, ByteBuffer right, int rightOffset, int rightBytes) {
+    static int compareKeys(
+            ByteBuffer left, int leftOffset, int leftBytes, ByteBuffer right, int rightOffset, int rightBytes) {
         int sharedBytes = Math.min(leftBytes, rightBytes);
         int wordBytes = sharedBytes < Integer.BYTES ? 1 : Integer.BYTES;
         for (int comparedBytes = 0; comparedBytes < sharedBytes; ) {

@@ -41,7 +41,15 @@ record MemtableRows(ByteBuffer buffer, int head, int limit) {
     /** Returns false if the key of {@code row} is below all deleted ranges. That needs no search and no copy. */
     boolean mayHaveDeleted(RowCursor row) {
         int first = hasDeletedRanges() ? SkipList.getNext(buffer, getRangesHead()) : 0;
-        return first != 0 && Keys.compareKeys(buffer, first + SkipList.KEY_FIELD, SkipList.getKeyBytes(buffer, first), row.buffer, row.keyOffset, row.keyBytes) <= 0;
+        return first != 0
+                && Keys.compareKeys(
+                                buffer,
+                                first + SkipList.KEY_FIELD,
+                                SkipList.getKeyBytes(buffer, first),
+                                row.buffer,
+                                row.keyOffset,
+                                row.keyBytes)
+                        <= 0;
     }
 
     /** Returns the deleted range that contains {@code key}. It hides only the keys of older layers. */

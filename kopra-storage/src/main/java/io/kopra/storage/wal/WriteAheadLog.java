@@ -97,9 +97,12 @@ public final class WriteAheadLog implements Closeable {
         if (segment == null || start.offset() + frameBytes > segment.sizeBytes()) {
             segment = pool.takeSpare(frameBytes);
             start = start.moveToSegment(segment);
-        } else if (pool.pollReplacement(segment, frameBytes) instanceof Segment replacement) {
-            segment = replacement;
-            start = start.moveToSegment(segment);
+        } else {
+            Segment replacement = pool.pollReplacement(segment, frameBytes);
+            if (replacement != null) {
+                segment = replacement;
+                start = start.moveToSegment(segment);
+            }
         }
         syncedEnd = null;
         try (buffer) {

@@ -231,6 +231,17 @@ class TakeoverScenarioTest {
     }
 
     @Test
+    void successorDoesNotReadLocallyWithOrdinaryGrants() {
+        connectClient(C);
+        script.runFor(LEASE_NANOS);
+        script.dropMessages(sent -> sent.receiverSite() == C);
+        script.commitWrite(A);
+
+        assertThat(script.readCount(GROUP_ID, C)).isOne();
+        assertThat(script.getCounter(C, "local_reads")).isZero();
+    }
+
+    @Test
     void successorThatAloneSuspectsTheHomeDoesNotTakeOver() {
         hideHomeFromSuccessor();
         script.runFor(5 * LEASE_NANOS);

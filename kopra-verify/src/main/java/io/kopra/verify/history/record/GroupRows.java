@@ -87,7 +87,7 @@ final class GroupRows {
                         Mutations.createPut(LIST_PREFIX.appendElements(index).bytes(), value));
     }
 
-    /** A range delete empties the group's part of the row cache. Only a write without one updates cached rows. */
+    /** The store handles range deletes and point deletes differently, so the workload has both. */
     private static boolean usesRangeDelete(long index) {
         return index % 4 == 0;
     }

@@ -63,7 +63,7 @@ public final class BenchOptions {
             names = "--connections",
             paramLabel = "N",
             description =
-                    "mail, outage, calendar: clients in each site, each with its own connections and thread. Default: 1.")
+                    "mail, outage, calendar: clients in each site, each with its own connections, a thread and 10 MB of heap. Default: 1.")
     public int connectionCount = 1;
 
     @Option(

@@ -1,8 +1,10 @@
 package io.kopra.bench.workload;
 
+import io.kopra.api.Key;
 import io.kopra.client.AsyncKopraClient;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
 import io.kopra.mail.MailClient;
 import java.time.Duration;
 import java.util.Collections;
@@ -27,6 +29,9 @@ public final class Sites implements AutoCloseable {
         this.mailClients = clients.stream()
                 .map(client -> new MailClient(client.getAsyncClient(), timeout))
                 .toList();
+        // Thousands of simultaneous handshakes would time out in this process, and move their clients to other sites.
+        clients.subList(names.size(), clients.size()).parallelStream()
+                .forEach(client -> client.getValue("bench-connect", Key.fromText("key"), ReadMode.CURRENT, timeout));
     }
 
     public List<String> getNames() {

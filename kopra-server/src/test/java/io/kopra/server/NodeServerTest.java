@@ -28,7 +28,7 @@ import io.kopra.client.config.Channels;
 import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.server.config.NodeConfig;
-import io.kopra.server.loop.IoThreads;
+import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.net.URI;

@@ -4,7 +4,7 @@ import io.kopra.client.transport.FrameType;
 import io.kopra.client.transport.StreamDialer;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
-import io.kopra.server.loop.IoThreads;
+import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.Credential;
 import io.netty.channel.EventLoop;
 import java.util.Queue;

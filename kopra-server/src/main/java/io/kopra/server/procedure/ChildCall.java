@@ -17,7 +17,7 @@ import io.kopra.core.proto.IsolatedEvent;
 import io.kopra.core.proto.IsolatedFailure;
 import io.kopra.core.proto.IsolatedResult;
 import io.kopra.core.write.EvaluationTimer;
-import io.kopra.server.loop.SystemThreadClock;
+import io.kopra.server.reactor.SystemThreadClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.kopra.server.rpc;
 
 import io.kopra.api.proto.StreamHello;
-import io.kopra.server.loop.IoThreads;
+import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.Credential;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;

@@ -3,7 +3,7 @@ package io.kopra.server.rpc;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
-import io.kopra.server.loop.Reactor;
+import io.kopra.server.reactor.Reactor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package io.kopra.server.rpc;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kopra.api.proto.Response;
-import io.kopra.server.loop.Reactor;
+import io.kopra.server.reactor.Reactor;
 import java.io.InputStream;
 
 /** A call that carries exactly one request. */

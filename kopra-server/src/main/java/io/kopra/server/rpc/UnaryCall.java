@@ -5,7 +5,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Response;
-import io.kopra.server.loop.Reactor;
+import io.kopra.server.reactor.Reactor;
 import java.io.InputStream;
 
 /** {@code Kopra.Execute}. */

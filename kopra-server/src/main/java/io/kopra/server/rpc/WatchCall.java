@@ -8,7 +8,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
-import io.kopra.server.loop.Reactor;
+import io.kopra.server.reactor.Reactor;
 import java.io.InputStream;
 
 /** {@code Kopra.Watch}: each response starts the next watch request, once the client has read enough. */

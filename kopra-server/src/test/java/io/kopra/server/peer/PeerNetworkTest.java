@@ -17,7 +17,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
-import io.kopra.server.loop.Priority;
+import io.kopra.server.reactor.Priority;
 import io.kopra.server.security.CertificateAuthority;
 import io.kopra.server.security.NodeTls;
 import java.io.IOException;

@@ -33,7 +33,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
-import io.kopra.server.loop.Priority;
+import io.kopra.server.reactor.Priority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package io.kopra.server.loop;
+package io.kopra.server.reactor;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;

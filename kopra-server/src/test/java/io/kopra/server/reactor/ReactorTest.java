@@ -1,4 +1,4 @@
-package io.kopra.server.loop;
+package io.kopra.server.reactor;
 
 import static io.kopra.server.Fixtures.takeNext;
 import static io.kopra.server.Fixtures.waitUntil;

@@ -1,4 +1,4 @@
-package io.kopra.server.loop;
+package io.kopra.server.reactor;
 
 import io.kopra.core.environment.ThreadClock;
 import io.kopra.storage.DiskStorage;

@@ -1,4 +1,4 @@
-package io.kopra.server.loop;
+package io.kopra.server.reactor;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;

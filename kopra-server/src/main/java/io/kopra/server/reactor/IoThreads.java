@@ -1,4 +1,4 @@
-package io.kopra.server.loop;
+package io.kopra.server.reactor;
 
 import io.kopra.client.config.Channels;
 import io.netty.channel.Channel;

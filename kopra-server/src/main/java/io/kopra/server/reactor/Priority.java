@@ -1,4 +1,4 @@
-package io.kopra.server.loop;
+package io.kopra.server.reactor;
 
 /** The inbound queues of the event loop, in the order in which it serves them when it is behind. */
 public enum Priority {

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Follows the lease replies, to tell whether a holder can still use a grant that was issued before some moment. */
 final class GrantTracker {
-    /** {@code usableUntilNanos} is on the holder's clock, less its margin. A stop of that clock does not extend it. */
+    /** {@code usableUntilNanos} is on the holder's clock, less its margin. A stopped or slow clock does not extend it. */
     private record Grant(int holderIncarnation, long requestedNanos, long usableUntilNanos, long shardMapVersion) {}
 
     /** {@code site} is the one that the holder substitutes for, or {@link #ANY_GRANT}. */
@@ -83,7 +83,7 @@ final class GrantTracker {
                             && grant != null
                             && grant.shardMapVersion >= epochs.getLatestRecord().getEpoch()
                             && grant.holderIncarnation == holder.incarnation
-                            && holder.machine.getHardware().clock.computeUnstoppedNanos(grant.requestedNanos)
+                            && holder.machine.getHardware().clock.computeCorrectedNanos(grant.requestedNanos)
                                     < grant.usableUntilNanos;
                 });
     }

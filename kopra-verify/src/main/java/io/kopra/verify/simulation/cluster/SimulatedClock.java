@@ -14,12 +14,21 @@ public final class SimulatedClock implements Clock {
 
     private static final long MAX_ORIGIN_NANOS = 1L << 50;
 
-    /** The clock showed {@code monotonicNanos} while it should have advanced by {@code missedNanos}. */
-    private record Stop(long monotonicNanos, long missedNanos) {}
+    /** The clock went from {@code startNanos} to {@code endNanos}, which is {@code missedNanos} too little. */
+    private record Slowdown(long startNanos, long endNanos, long missedNanos) {
+        long computeMissedNanosSince(long sinceNanos) {
+            if (sinceNanos <= startNanos) {
+                return missedNanos;
+            }
+            return sinceNanos >= endNanos
+                    ? 0
+                    : (long) ((double) missedNanos * (endNanos - sinceNanos) / (endNanos - startNanos));
+        }
+    }
 
     private final Scheduler scheduler;
     private final List<Double> rateFactors = new ArrayList<>();
-    private final List<Stop> stops = new ArrayList<>();
+    private final List<Slowdown> slowdowns = new ArrayList<>();
     private double rateFactor = 1;
     private boolean hasHadFault;
     private long anchorTrueNanos;
@@ -83,17 +92,18 @@ public final class SimulatedClock implements Clock {
         return hasHadFault;
     }
 
-    /** Returns the time that the clock would show if it had not stopped since it showed {@code startNanos}. */
-    public long computeUnstoppedNanos(long startNanos) {
-        long missedNanos = getCurrentStopNanos();
-        for (Stop stop : stops) {
-            missedNanos += stop.monotonicNanos() >= startNanos ? stop.missedNanos() : 0;
+    /** Returns the time that the clock would show if it had not stopped or run slow since it showed {@code startNanos}. */
+    public long computeCorrectedNanos(long startNanos) {
+        long missedNanos = rateFactor < 1 ? createCurrentSlowdown().computeMissedNanosSince(startNanos) : 0;
+        for (Slowdown slowdown : slowdowns) {
+            missedNanos += slowdown.computeMissedNanosSince(startNanos);
         }
         return getMonotonicNanos() + missedNanos;
     }
 
-    private long getCurrentStopNanos() {
-        return rateFactor == 0 ? (long) ((scheduler.getNowNanos() - anchorTrueNanos) * rate) : 0;
+    private Slowdown createCurrentSlowdown() {
+        long missedNanos = (long) ((scheduler.getNowNanos() - anchorTrueNanos) * rate * (1 - rateFactor));
+        return new Slowdown(anchorMonotonicNanos, getMonotonicNanos(), missedNanos);
     }
 
     public void stepWallClock(long deltaMillis) {
@@ -103,7 +113,7 @@ public final class SimulatedClock implements Clock {
     /** Monotonic times of different processes are unrelated; a small origin resembles a fresh boot. */
     void drawOrigin(SeededRandom random) {
         setAnchor(random.drawLogUniform(1, MAX_ORIGIN_NANOS));
-        stops.clear();
+        slowdowns.clear();
     }
 
     /** Returns the true time until this clock shows {@code monotonicNanos}, at its present rate. */
@@ -112,8 +122,8 @@ public final class SimulatedClock implements Clock {
     }
 
     private void setAnchor(long monotonicNanos) {
-        if (rateFactor == 0) {
-            stops.add(new Stop(anchorMonotonicNanos, getCurrentStopNanos()));
+        if (rateFactor < 1) {
+            slowdowns.add(createCurrentSlowdown());
         }
         anchorMonotonicNanos = monotonicNanos;
         anchorTrueNanos = scheduler.getNowNanos();

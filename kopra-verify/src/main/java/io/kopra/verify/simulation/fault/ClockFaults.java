@@ -31,6 +31,17 @@ final class ClockFaults {
         }
     }
 
+    /** The machine goes on running, and is mostly cut off after a while, with grants that its clock extends. */
+    static void decelerateClock(Fault fault) {
+        Machine machine = selectVictim(fault);
+        double factor = fault.random.drawElement(List.of(0.05, 0.3, 0.6, 0.85));
+        fault.addUndoAction(machine.getHardware().clock.addRateFactor(factor));
+        if (fault.random.drawChance(0.8)) {
+            fault.scheduleAfter(
+                    fault.drawDurationNanos(0.01, 2), () -> fault.addRule(LinkRule.isolateMachines(List.of(machine))));
+        }
+    }
+
     private static Machine selectVictim(Fault fault) {
         List<Machine> machines = fault.cluster.getMachines();
         Machine victim = machines.stream()

@@ -43,7 +43,10 @@ public final class Fault {
     /** Returns a part of this fault that can end earlier. */
     Fault createPart() {
         Fault part = new Fault(cluster, random, name + " part");
-        addUndoAction(part::endFault);
+        addUndoAction(() -> {
+            part.endFault();
+            affectsMembers |= part.affectsMembers;
+        });
         return part;
     }
 

@@ -69,7 +69,7 @@ final class MembershipFaults {
         });
     }
 
-    private static void destroyData(Fault fault, Machine machine, Function<MachineData, Runnable> damage) {
+    static void destroyData(Fault fault, Machine machine, Function<MachineData, Runnable> damage) {
         if (machine.getData().getMemberId() != 0
                 && fault.cluster.getMembership().toleratesLoss(machine.getSite())) {
             fault.affectsMembers = true;

@@ -1,5 +1,6 @@
 package io.kopra.verify.simulation.fault;
 
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -65,6 +66,14 @@ final class NetworkFaults {
                 transmission.dropGroupMessages(message -> kinds.contains(Messages.classifyMessage(message)));
             }
         });
+    }
+
+    /** Loses some kinds of leases, clock probes, backlog pages or handshakes while group messages pass. */
+    static void loseNodeMessageKinds(Fault fault) {
+        List<NodeMessage.KindCase> kinds =
+                fault.random.drawElements(List.of(NodeMessage.KindCase.values()), fault.random.nextInt(1, 5));
+        fault.reportNotice("loses " + kinds);
+        alterSomeFrames(fault, transmission -> kinds.forEach(transmission::dropNodeMessages));
     }
 
     static void duplicateFrames(Fault fault) {

@@ -125,7 +125,7 @@ final class ProcessFaults {
         });
     }
 
-    private static Runnable stopMachine(Fault fault, Machine machine) {
+    static Runnable stopMachine(Fault fault, Machine machine) {
         return fault.random.nextBoolean() ? machine.cutPower() : machine.killProcess();
     }
 }

@@ -80,6 +80,8 @@ final class RunningNode implements Membership.Host {
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         if (nodeRecord.hasResyncBaseline()) {
+            // This node votes before it has a new proof. The disk that the old one attests lacks those votes.
+            runtime.environment().diskProof().eraseProof();
             topology.setDiskVerified(false);
             resync = membership.startResync(nodeRecord, check::isExempt);
             runtime.timers().scheduleAfter(0, this::runTick);

@@ -12,4 +12,8 @@ public interface DiskProof {
 
     /** Called on the event loop after each sync, before anything that depends on that sync leaves the node. */
     void recordSync(long runId, long syncedSequence);
+
+    default void eraseProof() {
+        recordSync(0, 0);
+    }
 }

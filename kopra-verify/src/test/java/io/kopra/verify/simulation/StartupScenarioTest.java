@@ -288,6 +288,22 @@ class StartupScenarioTest {
         assertCommitSurvives();
     }
 
+    /** If the disk that the old proof attests were put back, it would pass without the votes of the new incarnation. */
+    @Test
+    void oldProofIsErasedBeforeTheNodeVotesAgain() {
+        MachineData.Backup backup = getData(C).createBackup();
+        Runnable reveal = hideProgress(List.of(C));
+        script.commitWrite(A);
+        long oldRunId = script.getHardware(C).proof.getRunId();
+        script.isolateSites(A);
+        getData(C).restoreBackup(backup, true).run();
+        reveal.run();
+
+        awaitRunning(C);
+
+        assertThat(script.getHardware(C).proof.getRunId()).isNotEqualTo(oldRunId);
+    }
+
     @Test
     void rebootedNodeVotesBeforeItCatchesUpIfItsPeersHaveRunThroughout() {
         List<String> groupIds = ScriptedCluster.listGroupIds(50);

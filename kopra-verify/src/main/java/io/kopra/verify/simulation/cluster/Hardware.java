@@ -8,7 +8,7 @@ public final class Hardware {
     public final SimulatedClock clock;
     public final SimulatedDisk disk;
     public final SimulatedStore store;
-    DiskProof proof = new HeapDiskProof();
+    public DiskProof proof = new HeapDiskProof();
 
     /** Stops the event loop. Clocks keep running. */
     public final Suspension pause = new Suspension();

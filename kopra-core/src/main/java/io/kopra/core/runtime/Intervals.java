@@ -6,7 +6,7 @@ import io.kopra.core.NodeSettings;
  * The timeouts that follow from the lease duration. The examples are for the default of 2 s.
  *
  * @param leaseNanos how long a failed reader delays commits
- * @param driftMargin the fraction by which a holder shortens a grant, and a leader extends its wait for one
+ * @param driftMargin the fraction by which a holder shortens a grant
  */
 public record Intervals(long leaseNanos, double driftMargin) {
     public static Intervals fromTiming(NodeSettings.Timing timing) {

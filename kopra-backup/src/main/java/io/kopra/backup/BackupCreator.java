@@ -79,7 +79,14 @@ public final class BackupCreator {
         BackupManifest started = startBackup(isFull);
         BackupManifest finished = null;
         try {
-            finished = copyPartitions(started);
+            BackupManifest totals = copyPartitions(started);
+            checkCutIsHeld(started);
+            if (isResumable) {
+                // Throws if another command has deleted the backup.
+                repository.readStartedManifest(started.getBackupId());
+            }
+            repository.finishBackup(totals);
+            finished = totals;
             return finished;
         } finally {
             if (finished != null || !isResumable) {
@@ -112,7 +119,9 @@ public final class BackupCreator {
         for (String backupId : repository.listStartedIds().reversed()) {
             BackupManifest earlier = repository.readStartedManifest(backupId);
             boolean isFinished = finishedIds.contains(backupId);
-            if (!earlier.getClusterId().equals(shardMap.getClusterId())) {
+            // An epoch above the map's version shows that every disk was rolled back, so log positions occur again.
+            if (!earlier.getClusterId().equals(shardMap.getClusterId())
+                    || earlier.getCutEpoch() > shardMap.getVersion()) {
                 break;
             }
             if (!isFinished && earlier.getCutEpoch() == shardMap.getBackup().getCutEpoch()) {
@@ -160,8 +169,16 @@ public final class BackupCreator {
         } finally {
             renewer.interrupt();
         }
-        repository.finishBackup(totals.build());
         return totals.build();
+    }
+
+    /** Throws if the cut has ended, after which pinned pages may have shown later rows. */
+    private void checkCutIsHeld(BackupManifest started) {
+        if (control.fetchCurrentMap().getBackup().getCutEpoch() != started.getCutEpoch()) {
+            throw new BackupException(
+                    "POSITION_TOO_OLD",
+                    "Backup epoch %d was cancelled or has expired".formatted(started.getCutEpoch()));
+        }
     }
 
     /** Ends the backup's cut, and frees its before-images. A failure is only reported, since both happen later anyway. */

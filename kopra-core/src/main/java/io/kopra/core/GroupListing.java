@@ -35,7 +35,8 @@ record GroupListing(NodeContext context) {
         }
         Runnable readPage = () -> context.runtime()
                 .queryStore(snapshot -> readPage(snapshot, request), page -> onPage.accept(finishPage(request, page)));
-        if (request.getPageToken().isEmpty()) {
+        // A backup needs every page complete, also if this node has restarted or copied the shard since the first.
+        if (request.getPageToken().isEmpty() || request.hasShards()) {
             context.replicas().storeAllReplicas(readPage);
         } else {
             readPage.run();

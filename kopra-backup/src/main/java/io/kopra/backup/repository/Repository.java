@@ -148,6 +148,8 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         }
         ConcurrentTasks.runForEach(List.copyOf(unusedNames), MAX_CONCURRENT_DELETES, store::deleteObject);
         store.deleteObject(STARTED + "/" + backupId);
+        // A backup that was still running may have finished meanwhile.
+        store.deleteObject(FINISHED + "/" + backupId);
         return unusedNames.size();
     }
 

@@ -6,12 +6,22 @@ import static io.kopra.cli.backup.BackupRestoreTest.waitUntil;
 import static io.kopra.cli.backup.GatedIncrement.COUNT_KEY;
 import static io.kopra.cli.backup.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
 import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.RepositoryLocation;
+import io.kopra.backup.BackupCreator;
+import io.kopra.backup.ClusterControl;
+import io.kopra.backup.TaskRunner;
+import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.storage.ObjectStore;
+import io.kopra.client.AdminClient;
+import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +31,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +130,43 @@ class BackupRepositoryTest {
                 .isFalse();
     }
 
+    /** The later pages of a group are pinned reads, which do not check that the cut is still held. */
+    @Test
+    void backupWhoseCutEndsAfterItsLastTaskHasStartedDoesNotFinish() throws IOException {
+        assertThatThrownBy(() -> createBackup(() -> cluster.runBackupCommand(0, "cancel")))
+                .hasMessageContaining("was cancelled");
+
+        assertThat(cluster.runOffline(1, "verify", repository).toString()).contains("no finished backup");
+    }
+
+    @Test
+    void backupThatIsDeletedWhileItRunsDoesNotFinish() throws IOException {
+        assertThatThrownBy(() -> createBackup(() -> {
+                    String backupId = openRepository().listStartedIds().getFirst();
+                    cluster.runOffline(0, "delete", repository, "--backup=" + backupId);
+                }))
+                .hasMessageContaining("has no started backup");
+
+        assertThat(cluster.runOffline(1, "verify", repository).toString()).contains("no finished backup");
+    }
+
+    /** After a rollback of every disk, the cluster has its id and reaches the same log positions with other rows. */
+    @Test
+    void rolledBackClusterSharesNoChunkWithALaterBackup() throws IOException {
+        cluster.runBackupCommand(0, "create", repository);
+
+        try (TestCluster rolledBack = new TestCluster(Files.createDirectory(directory.resolve("old")), "original")) {
+            rolledBack
+                    .getClient()
+                    .runTransaction("account1", TIMEOUT, transaction -> transaction.putLong(COUNT_KEY, 5))
+                    .requireCommitted();
+            rolledBack.runBackupCommand(0, "create", repository);
+            rolledBack.runBackupCommand(0, "restore", repository, "--group=account1");
+
+            assertThat(readCount(rolledBack.getClient(), "account1")).isEqualTo(5);
+        }
+    }
+
     @Test
     void damagedOrMissingObjectStopsARestoreBeforeItWrites() throws IOException {
         cluster.runBackupCommand(0, "create", repository);
@@ -137,6 +185,32 @@ class BackupRepositoryTest {
             Files.write(file, original);
         }
         assertThat(readCount(client, "account1")).isEqualTo(5);
+    }
+
+    /** Runs {@code afterCopying} between the last task and the manifest. */
+    private void createBackup(Runnable afterCopying) throws IOException {
+        try (AdminClient admin = new AdminClient(ClientConfig.loadFile(directory.resolve("original.yaml")));
+                Repository target = openRepository()) {
+            ClusterControl control =
+                    new ClusterControl(admin, admin.fetchShardMap(TIMEOUT).join(), TIMEOUT);
+            BackupTask template = BackupTask.newBuilder()
+                    .setRequestTimeoutMillis((int) TIMEOUT.toMillis())
+                    .build();
+            AtomicBoolean hasCopied = new AtomicBoolean();
+            Consumer<String> progressPrinter = line -> {
+                if (line.matches("Copying .* (\\d+) of \\1 shards") && !hasCopied.getAndSet(true)) {
+                    afterCopying.run();
+                }
+            };
+            TaskRunner runner = TaskRunner.createLocalRunner(template, () -> target, () -> client);
+            new BackupCreator(control, target, runner, progressPrinter)
+                    .copyCluster(/* isFull= */ false, /* isResumable= */ true);
+        }
+    }
+
+    private Repository openRepository() {
+        return new Repository(ObjectStore.openStore(
+                RepositoryLocation.newBuilder().setDirectory(root.toString()).build()));
     }
 
     private void addToCount(String groupId, long delta) {

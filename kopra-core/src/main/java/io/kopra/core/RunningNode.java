@@ -75,8 +75,8 @@ final class RunningNode implements Membership.Host {
         roles = new Roles(
                 context, clocks, recovered, peerRecords, isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(), evaluator);
         runId = nodeRecord.getRunsList().getLast().getRunId();
-        rollbackGuard = new RollbackGuard(context, nodeRecord, peerRecords);
         membership = new Membership(context, clocks, this, roles.changeLog, recovered, nodeRecord.getMaxLeaseNanos());
+        rollbackGuard = new RollbackGuard(context, nodeRecord, peerRecords, membership::handleRestart);
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         if (nodeRecord.hasResyncBaseline()) {

@@ -23,6 +23,10 @@ public final class Topology {
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private ShardMap shardMap;
     private boolean isDiskVerified = true;
+
+    /** The shard in whose current epoch this node has promised to cast no more votes, or -1. */
+    private int stoppedShard = -1;
+
     /** By shard, or null if this node does not store it. Shards with the same voters share one instance. */
     private @Nullable VoterSet[] voterSets = new VoterSet[0];
 
@@ -35,6 +39,11 @@ public final class Topology {
 
     /** Replaces the map, and keeps the observations of peers that remain. */
     public void adoptShardMap(ShardMap newShardMap, long nowNanos) {
+        if (stoppedShard >= 0
+                && newShardMap.getShards(stoppedShard).getEpoch()
+                        != shardMap.getShards(stoppedShard).getEpoch()) {
+            stoppedShard = -1;
+        }
         // Thousands of shards have a few distinct records, which stay in the processor's caches once they are shared.
         Map<Shard, Shard> distinctRecords = new HashMap<>();
         ShardMap.Builder builder = newShardMap.toBuilder().clearShards();
@@ -86,6 +95,11 @@ public final class Topology {
 
     public void setDiskVerified(boolean isDiskVerified) {
         this.isDiskVerified = isDiskVerified;
+    }
+
+    /** Ends this node's votes in {@code shard}, until the shard's next epoch. */
+    public void stopVoting(int shard) {
+        stoppedShard = shard;
     }
 
     /** Returns the site of this node. */
@@ -145,7 +159,7 @@ public final class Topology {
     /** Returns the voters of {@code shard}, or null if this node does not vote there, as while it is joining. */
     public @Nullable VoterSet findVotersIfVoting(int shard) {
         VoterSet voters = voterSets[shard];
-        return voters != null && voters.isVoting(site) && isDiskVerified ? voters : null;
+        return voters != null && voters.isVoting(site) && isDiskVerified && shard != stoppedShard ? voters : null;
     }
 
     /** Returns the distinct voter sets that include this node. */

@@ -11,7 +11,6 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.MemberReport;
-import io.kopra.core.runtime.SiteSets;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,6 @@ final class Controller {
         readMapAfterRestart();
         if (!isController()) {
             monitor.resetViews();
-            lookForActivation();
             return;
         }
         ShardMap shardMap = context.topology().getShardMap();
@@ -83,19 +81,6 @@ final class Controller {
                             context.getNowNanos() + context.getIntervals().leaseNanos();
                 }
             });
-        }
-    }
-
-    /** The map that gives the system shard its majority back may be committed, and lost with the node that adopted it. */
-    private void lookForActivation() {
-        Topology topology = context.topology();
-        VoterSet voters = topology.findVotersIfVoting(ShardRecords.computeSystemShard(topology.getShardMap()));
-        if (voters != null
-                && SiteSets.countSites(voters.getVotingSites()) < voters.getSiteCount()
-                && !voters.hasLiveMajority()
-                && context.getNowNanos() >= nextUpdateNanos) {
-            nextUpdateNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
-            store.adoptAppliedMap();
         }
     }
 

@@ -92,11 +92,9 @@ final class MapEditor {
         setMember(index, site, shards.get(index).getMemberIds(site), null);
     }
 
-    /** Starts a new epoch, with the same members, in each shard that {@code member} stores. */
-    void renewEpochs(Member member) {
-        shards.replaceAll(shard -> ShardRecords.isStoredBy(shard, member.getSite(), member.getMemberId())
-                ? shard.toBuilder().setEpoch(version).build()
-                : shard);
+    /** Starts a new epoch with the same members. */
+    void renewEpoch(int index) {
+        shards.set(index, shards.get(index).toBuilder().setEpoch(version).build());
     }
 
     void startRecovery(int index) {

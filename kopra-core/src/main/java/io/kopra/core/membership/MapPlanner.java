@@ -78,7 +78,10 @@ final class MapPlanner {
             Long token = observations.epochTokens().get(member.getMemberId());
             if (token != null && token != member.getEpochToken()) {
                 editor.updateMember(member.toBuilder().setEpochToken(token));
-                editor.renewEpochs(member);
+                IntStream.range(0, shardMap.getShardsCount())
+                        .filter(index ->
+                                ShardRecords.isStoredBy(editor.getShard(index), member.getSite(), member.getMemberId()))
+                        .forEach(editor::renewEpoch);
             }
         }
     }

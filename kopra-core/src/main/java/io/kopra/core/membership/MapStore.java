@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * only once it is committed. The group has no row until the first change.
  */
 final class MapStore {
-    private static final ByteString MAP_KEY = ByteString.copyFromUtf8("map");
+    static final ByteString MAP_KEY = ByteString.copyFromUtf8("map");
     private static final int CALL_TIMEOUT_LEASES = 3;
 
     private final NodeContext context;
@@ -52,7 +52,7 @@ final class MapStore {
             forceMap(change, onFinished);
             return;
         }
-        submitRequest(createRead(Consistency.CURRENT), onFinished, response -> {
+        submitRequest(createRead(), onFinished, response -> {
             ShardMap stored = parseMap(response);
             publishMap(stored);
             if (getShardMap().getVersion() < stored.getVersion()) {
@@ -64,21 +64,23 @@ final class MapStore {
             if (successor != null) {
                 submitRequest(createCommit(successor, response.getPosition()), onFinished, _ -> {
                     publishMap(successor);
-                    onFinished.accept(null);
+                    // A fallback may have given the version to another map, which every node then has instead.
+                    onFinished.accept(
+                            getShardMap().getVersion() < successor.getVersion()
+                                            || getShardMap().equals(successor)
+                                    ? null
+                                    : KopraException.createError(
+                                            ErrorCode.UNAVAILABLE,
+                                            "Another change to the shard map may have replaced this one"));
                 });
             }
         });
     }
 
-    /** Adopts the map that the nearest full replica of the system group has applied. That needs no majority. */
-    void adoptAppliedMap() {
-        submitRequest(createRead(Consistency.SNAPSHOT), _ -> {}, response -> publishMap(parseMap(response)));
-    }
-
-    private static Request.Builder createRead(Consistency consistency) {
+    private static Request.Builder createRead() {
         return Request.newBuilder()
                 .setRead(ReadRequest.newBuilder()
-                        .setConsistency(consistency)
+                        .setConsistency(Consistency.CURRENT)
                         .addQueries(Query.newBuilder().setGet(MAP_KEY)));
     }
 
@@ -146,7 +148,7 @@ final class MapStore {
     }
 
     /** Adopts {@code shardMap} if it is newer, and sends it to every node: the peer graph may be disconnected. */
-    private void publishMap(ShardMap shardMap) {
+    void publishMap(ShardMap shardMap) {
         ShardMap previous = getShardMap();
         if (shardMap.getVersion() > previous.getVersion()) {
             host.adoptShardMap(shardMap);

@@ -22,6 +22,7 @@ import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.ResyncSummary;
 import io.kopra.core.replica.RecoveredState;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,8 @@ public final class Membership {
     private final ShardCopier copier;
     private final CopySource source;
     private final ShardCleaner cleaner;
+    private final FallbackAcceptor fallbackAcceptor;
+    private final FallbackProposer fallbackProposer;
 
     /** Null unless this node has yet to verify its disk. */
     private @Nullable Resync resync;
@@ -63,9 +66,12 @@ public final class Membership {
             RecoveredState recovered,
             long maxLeaseNanos) {
         this.context = context;
-        controller = new Controller(context, new MapStore(context, host), this::sendMessage);
+        MapStore store = new MapStore(context, host);
+        controller = new Controller(context, store, this::sendMessage);
         copier = new ShardCopier(context, clocks, this::sendMessage, changeLog, recovered.copiedJoinEpochs());
-        source = new CopySource(context, this::sendMessage, maxLeaseNanos);
+        fallbackAcceptor = new FallbackAcceptor(context, this::sendMessage);
+        fallbackProposer = new FallbackProposer(context, this::sendMessage, fallbackAcceptor, copier, store);
+        source = new CopySource(context, this::sendMessage, maxLeaseNanos, this::createSummary);
         cleaner = new ShardCleaner(context, recovered);
     }
 
@@ -91,6 +97,7 @@ public final class Membership {
             resync.requestSummaries();
         } else {
             controller.runTick();
+            fallbackProposer.runTick();
             cleaner.dropReleasedShards();
         }
         copier.advanceCopies();
@@ -120,14 +127,29 @@ public final class Membership {
             case COPY_REQUEST -> source.handleRequest(sender, message.getCopyRequest());
             case COPY_REPLY -> copier.handleReply(sender, message.getCopyReply());
             case SUMMARY_REQUEST -> source.handleSummaryRequest(sender.getMemberId(), message.getSummaryRequest());
-            case RESYNC_SUMMARY -> {
-                if (resync != null) {
-                    resync.handleSummary(sender.getMemberId(), message.getResyncSummary());
-                }
-            }
+            case RESYNC_SUMMARY -> handleSummary(sender.getMemberId(), message.getResyncSummary());
+            case FALLBACK_REQUEST -> fallbackAcceptor.handleRequest(sender.getMemberId(), message.getFallbackRequest());
+            case FALLBACK_REPLY -> fallbackProposer.handleReply(sender.getMemberId(), message.getFallbackReply());
             case EPOCH_REQUEST -> controller.handleEpochRequest(message.getEpochRequest());
             case MAP_NOTICE, KIND_NOT_SET -> {}
         }
+    }
+
+    /** Returns a summary with this node's promises that belong to no group. */
+    private ResyncSummary.Builder createSummary() {
+        return ResyncSummary.newBuilder().setFallbackState(fallbackAcceptor.getState());
+    }
+
+    private void handleSummary(int memberId, ResyncSummary summary) {
+        if (resync != null) {
+            fallbackAcceptor.mergeState(summary.getFallbackState());
+            resync.handleSummary(memberId, summary);
+        }
+    }
+
+    /** Called when a member's next incarnation first asks this node for its progress. */
+    public void handleRestart(int memberId) {
+        fallbackProposer.discardVote(memberId);
     }
 
     public void handleAdmissionRequest(AdmissionRequest request) {

@@ -36,6 +36,8 @@ public final class EventCounts {
         COPIED_BYTES,
         EMPTIED_GROUPS,
         DROPPED_SHARDS,
+        /** Maps that the sources of the system shard decided, for lack of voters. */
+        MAP_FALLBACKS,
         SCRUBBED_GROUPS,
         DIVERGED_GROUPS,
         LOADED_REPLICAS,

@@ -2,14 +2,11 @@ package io.kopra.verify.simulation;
 
 import static io.kopra.verify.simulation.cluster.Violation.requireTrue;
 
-import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
-import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.membership.ShardRecords;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
@@ -46,39 +43,7 @@ final class MembershipChecker {
                     Trace.formatMessage(shardMap));
             stableCount = activity == null && shardMap.getVersion() == version ? stableCount + 1 : 0;
             version = shardMap.getVersion();
-            if (leaseCount > STABLE_LEASES) {
-                recoverSystemShardIfStuck(findLatestRunningMap());
-            }
         }
-    }
-
-    /** A lost disk during a move can leave the system shard all its data but too few voters. That needs the operator. */
-    private void recoverSystemShardIfStuck(ShardMap shardMap) {
-        List<Integer> lostIds = cluster.getMembership().listLostMemberIds(shardMap).stream()
-                .filter(memberId -> cluster.getMachines().stream()
-                        .noneMatch(machine -> machine.getData().getMemberId() == memberId))
-                .toList();
-        MembershipChange change = MembershipChange.newBuilder()
-                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds))
-                .build();
-        if (ShardMaps.needsTakeover(shardMap, change)) {
-            cluster.getObserver().onNotice("the operator declares members %s lost".formatted(lostIds));
-            cluster.getMachines().stream()
-                    .filter(machine -> isRunning(machine, shardMap))
-                    .findFirst()
-                    .ifPresent(machine -> machine.changeMembership(change, _ -> {}));
-        }
-    }
-
-    /** The operator sees only running nodes. A newer map may have been lost with the only disks that held it. */
-    private ShardMap findLatestRunningMap() {
-        long version = cluster.getMachines().stream()
-                .map(Machine::getStatus)
-                .mapToLong(status ->
-                        status != null && status.getState() == NodeState.RUNNING ? status.getShardMapVersion() : 1)
-                .max()
-                .orElseThrow();
-        return cluster.getMembership().getMap(version);
     }
 
     private static boolean isRunning(Machine machine, ShardMap shardMap) {

@@ -18,6 +18,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.membership.ShardRecords;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
@@ -36,6 +37,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Schedules in which shards move between nodes. */
 class MembershipScenarioTest {
     private ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void movingSystemShardRegainsItsMajorityUnaidedAfterDisksAreLost() {
+        script.commitWrite(A);
+        script.cluster.markRetiring(script.getMachine(A));
+        Member spare = script.cluster.addMachine(A).createMember();
+        assertThat(script.changeMembership(
+                        E,
+                        MembershipChange.newBuilder()
+                                .setReplace(Replacement.newBuilder()
+                                        .setNodeName("a1")
+                                        .setNewNodeName(spare.getNodeName())
+                                        .setNewAddress(spare.getAddress()))))
+                .isNull();
+        script.runUntil(
+                () -> ShardRecords.getSystemShard(script.cluster.getMembership().getLatestMap())
+                                .getJoinsCount()
+                        > 0);
+
+        List.of(B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+
+        script.awaitSettledMembers();
+        assertThat(script.cluster.getMachine(spare).sumCounters()).containsEntry("map_fallbacks", 1L);
+        assertThat(script.readCount(GROUP_ID, B)).isOne();
+        script.auditCluster();
+    }
 
     @Test
     void plannedMoveOfTheLeaderAndReaderWaitsForNoLease() {

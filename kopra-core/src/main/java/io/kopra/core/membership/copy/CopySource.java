@@ -20,6 +20,7 @@ import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.ResyncScope;
+import io.kopra.core.proto.ResyncSummary;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaImage;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,12 +70,16 @@ public final class CopySource {
 
     private long lastStreamId;
 
-    public CopySource(NodeContext context, Membership.Sender sender, long maxLeaseNanos) {
+    public CopySource(
+            NodeContext context,
+            Membership.Sender sender,
+            long maxLeaseNanos,
+            Supplier<ResyncSummary.Builder> summaryFactory) {
         this.context = context;
         this.sender = sender;
         this.maxLeaseNanos = maxLeaseNanos;
         checkpoints = new HeaderCheckpoints(context);
-        summaries = new ResyncSummaries(context, sender, checkpoints);
+        summaries = new ResyncSummaries(context, sender, checkpoints, summaryFactory);
         lastStreamId = (long) context.incarnation() << 40;
     }
 

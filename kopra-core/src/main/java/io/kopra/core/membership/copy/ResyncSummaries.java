@@ -15,6 +15,7 @@ import io.kopra.core.transaction.StoredMessages;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Tells a member that resyncs which shards have a group in its scope, so that it lists only those. */
 final class ResyncSummaries {
@@ -36,12 +37,18 @@ final class ResyncSummaries {
     private final NodeContext context;
     private final Membership.Sender sender;
     private final HeaderCheckpoints checkpoints;
+    private final Supplier<ResyncSummary.Builder> summaryFactory;
     private final Map<Integer, HeaderScan> scansByMemberId = new HashMap<>();
 
-    ResyncSummaries(NodeContext context, Membership.Sender sender, HeaderCheckpoints checkpoints) {
+    ResyncSummaries(
+            NodeContext context,
+            Membership.Sender sender,
+            HeaderCheckpoints checkpoints,
+            Supplier<ResyncSummary.Builder> summaryFactory) {
         this.context = context;
         this.sender = sender;
         this.checkpoints = checkpoints;
+        this.summaryFactory = summaryFactory;
     }
 
     /**
@@ -66,7 +73,8 @@ final class ResyncSummaries {
         } else if (!checkpoints.deferUnlessStored(scope, mapVersion, () -> handleRequest(memberId, scope))) {
             scan = new HeaderScan(
                     scope,
-                    ResyncSummary.newBuilder()
+                    summaryFactory
+                            .get()
                             .setRunId(scope.getRunId())
                             .setShardMapVersion(mapVersion)
                             .setTerms(context.terms().getTable())

@@ -12,6 +12,7 @@ import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * A running node's part in its peers' start-up checks. From the moment that it reports a restarting peer's progress, it
@@ -27,12 +28,15 @@ public final class RollbackGuard {
     private final NodeRecord nodeRecord;
     private final PeerRecords peerRecords;
     private final DirectSender sender;
+    private final IntConsumer onRestart;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
 
-    public RollbackGuard(NodeContext context, NodeRecord nodeRecord, PeerRecords peerRecords) {
+    /** {@code onRestart} gets the id of a starting member before this node first answers it. */
+    public RollbackGuard(NodeContext context, NodeRecord nodeRecord, PeerRecords peerRecords, IntConsumer onRestart) {
         this.context = context;
         this.nodeRecord = nodeRecord;
         this.peerRecords = peerRecords;
+        this.onRestart = onRestart;
         sender = new DirectSender(context.runtime(), nodeRecord.getMemberId());
     }
 
@@ -57,6 +61,7 @@ public final class RollbackGuard {
                 && query.getRunId() != peerRecords.getRecord(memberId).getRunId()
                 && (challenge == null || challenge.runId() != query.getRunId())) {
             challengesByMemberId.put(memberId, new Challenge(query.getRunId(), Runs.drawToken(context.runtime())));
+            onRestart.accept(memberId);
         }
         sender.sendReport(
                 frame, context.topology().getShardMap(), createReport(memberId).setQuery(query));

@@ -47,6 +47,7 @@ public enum FaultKind {
     REPLACED_NODE(MembershipFaults::replaceNode),
     POSITION_JUMP(MembershipFaults::raisePositions),
     DAMAGED_LAST_FRAME(MembershipFaults::damageLastFrames),
+    FAILURE_DURING_MOVE(MembershipFaults::failDuringMove),
     LOST_VOTE(MembershipFaults::loseVote),
     FULL_DISK(DiskFaults::fillDisks);
 

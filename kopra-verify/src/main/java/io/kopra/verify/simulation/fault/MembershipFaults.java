@@ -3,6 +3,8 @@ package io.kopra.verify.simulation.fault;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.Shard;
+import io.kopra.core.membership.ShardRecords;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;
@@ -81,6 +83,39 @@ final class MembershipFaults {
                 fault.addUndoAction(release);
             }
         }
+    }
+
+    /** Replaces a node, and then takes from the moving shards the majority that the remaining voters form. */
+    static void failDuringMove(Fault fault) {
+        fault.extendToEndOfPhase();
+        replaceNode(fault);
+        failOnceSystemShardMoves(fault);
+    }
+
+    private static void failOnceSystemShardMoves(Fault fault) {
+        fault.scheduleAfter(fault.drawDurationNanos(0.1, 1.5), () -> {
+            Shard systemShard =
+                    ShardRecords.getSystemShard(fault.cluster.getMembership().getLatestMap());
+            if (systemShard.getJoinsCount() == 0) {
+                failOnceSystemShardMoves(fault);
+                return;
+            }
+            List<Machine> voters = fault.cluster.getMachines().stream()
+                    .filter(machine -> machine.getData().getMemberId() != ShardRecords.NO_MEMBER
+                            && machine.getData().getMemberId()
+                                    == ShardRecords.getVoterId(systemShard, machine.getSite()))
+                    .toList();
+            Fault outage = fault.createPart();
+            for (Machine voter :
+                    fault.random.drawElements(voters, Math.min(voters.size(), systemShard.getMemberIdsCount() / 2))) {
+                if (fault.random.nextBoolean()) {
+                    destroyData(outage, voter, MachineData::wipeDisks);
+                } else {
+                    outage.addRule(LinkRule.isolateMachines(List.of(voter)));
+                }
+            }
+            outage.scheduleAfter(fault.drawDurationNanos(2, 8), outage::endFault);
+        });
     }
 
     static void addNode(Fault fault) {

@@ -1,0 +1,136 @@
+package io.kopra.core.membership;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.NodeContext;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.FallbackReply;
+import io.kopra.core.proto.FallbackRequest;
+import io.kopra.core.proto.FallbackState;
+import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.ReplicaImage;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.core.transaction.StoredMessages;
+import java.util.Objects;
+
+/**
+ * A source's side of the fallback that {@link FallbackProposer} describes. Its first promise also ends its votes in the
+ * system shard's epoch, so the logs of a majority of sources show every map that the system group can still commit.
+ */
+final class FallbackAcceptor {
+    private static final ByteString STORED_MAP_KEY = RowSpace.USER.encodeKey(MapStore.MAP_KEY);
+
+    private final NodeContext context;
+    private final Membership.Sender sender;
+    private FallbackState state;
+
+    FallbackAcceptor(NodeContext context, Membership.Sender sender) {
+        this.context = context;
+        this.sender = sender;
+        try (StoreSnapshot snapshot = context.runtime().environment().storage().acquireSnapshot()) {
+            ByteString stored = snapshot.getValue(Table.METADATA, StoreKeys.MAP_FALLBACK);
+            state = StoredMessages.parseMessage(
+                    FallbackState.parser(), Objects.requireNonNullElse(stored, ByteString.EMPTY));
+        }
+        stopVotingIfPromised();
+    }
+
+    /** Returns whether this node has promised in the fallback of the system shard's current epoch. */
+    boolean hasPromised() {
+        return state.getEpoch() == getSystemShard().getEpoch();
+    }
+
+    FallbackState getState() {
+        return hasPromised() ? state : FallbackState.getDefaultInstance();
+    }
+
+    void handleRequest(int proposerId, FallbackRequest request) {
+        if (!isSourceIn(request.getEpoch()) || !context.topology().isDiskVerified()) {
+            return;
+        }
+        FallbackState.Builder vote =
+                FallbackState.newBuilder().setEpoch(request.getEpoch()).setPromisedBallot(request.getBallot());
+        if (request.hasProposedMap() && !Ballots.isHigher(getState().getPromisedBallot(), request.getBallot())) {
+            vote.setAcceptedBallot(request.getBallot()).setAcceptedMap(request.getProposedMap());
+        }
+        mergeState(vote.build());
+        FallbackState savedState = state;
+        context.batches()
+                .runAfterSync(() -> context.replicas().withReplica(ShardRecords.SYSTEM_GROUP_ID, replica -> {
+                    ReplicaImage image = new ReplicaImage(replica);
+                    context.runtime()
+                            .queryStore(
+                                    snapshot -> describeLog(image, snapshot).setState(savedState),
+                                    reply -> sender.sendMessage(
+                                            proposerId,
+                                            Lane.CONTROL,
+                                            MembershipMessage.newBuilder().setFallbackReply(reply)));
+                }));
+    }
+
+    /** Raises this node's promise and accepted map to those of {@code other}, which a resync takes from other sources. */
+    void mergeState(FallbackState other) {
+        if (!isSourceIn(other.getEpoch())) {
+            return;
+        }
+        FallbackState.Builder merged = getState().toBuilder().setEpoch(other.getEpoch());
+        if (Ballots.isHigher(other.getPromisedBallot(), merged.getPromisedBallot())) {
+            merged.setPromisedBallot(other.getPromisedBallot());
+        }
+        if (Ballots.isHigher(other.getAcceptedBallot(), merged.getAcceptedBallot())) {
+            merged.setAcceptedBallot(other.getAcceptedBallot()).setAcceptedMap(other.getAcceptedMap());
+        }
+        state = merged.build();
+        context.batches().saveMetadata(StoreKeys.MAP_FALLBACK, state.toByteString());
+        stopVotingIfPromised();
+    }
+
+    private void stopVotingIfPromised() {
+        if (hasPromised()) {
+            context.topology()
+                    .stopVoting(
+                            ShardRecords.computeSystemShard(context.topology().getShardMap()));
+        }
+    }
+
+    private boolean isSourceIn(long epoch) {
+        return epoch == getSystemShard().getEpoch()
+                && ShardRecords.getSourceId(getSystemShard(), context.getSite())
+                        == context.topology().getMemberId();
+    }
+
+    private Shard getSystemShard() {
+        return ShardRecords.getSystemShard(context.topology().getShardMap());
+    }
+
+    /** Finds the latest map in the rows and the retained entries. Blocks. */
+    private static FallbackReply.Builder describeLog(ReplicaImage image, StoreSnapshot snapshot) {
+        GroupHeader header = image.getHeader();
+        ByteString value =
+                header.getLacksRows() ? null : image.getRows(snapshot).getValue(STORED_MAP_KEY);
+        boolean isCommitted = true;
+        for (long position = header.getStablePosition() + 1; position <= header.getLastPosition(); position++) {
+            Effects effects = StoredMessages.parseMessage(
+                    Effects.parser(), image.readEntry(snapshot, position).getEffects());
+            for (Mutation mutation : effects.getMutationsList()) {
+                if (mutation.getPut().getKey().equals(STORED_MAP_KEY)) {
+                    value = mutation.getPut().getValue();
+                    isCommitted = position <= header.getCommitPosition();
+                }
+            }
+        }
+        return FallbackReply.newBuilder()
+                .setLoggedMap(StoredMessages.parseMessage(
+                        ShardMap.parser(), Objects.requireNonNullElse(value, ByteString.EMPTY)))
+                .setIsLoggedMapCommitted(isCommitted)
+                .setLogBallot(header.getAcceptedBallot());
+    }
+}

@@ -46,6 +46,7 @@ public final class Node {
 
     private final NodeRuntime runtime;
     private final Evaluator evaluator;
+    private final List<String> procedureNames;
     private final BatchWriter batches;
     private final ConnectionPins connectionPins =
             new ConnectionPins((call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse));
@@ -67,6 +68,7 @@ public final class Node {
     public Node(NodeSettings settings, Environment environment, Map<String, Procedure> procedures) {
         runtime = new NodeRuntime(settings, environment);
         evaluator = new Evaluator(settings.timing(), procedures);
+        procedureNames = procedures.keySet().stream().sorted().toList();
         RecoveredState state = Recovery.recoverState(environment.storage());
         recovered = state;
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
@@ -130,7 +132,7 @@ public final class Node {
         }
         batches.saveNodeRecord(nodeRecord);
         batches.runAfterSync(() -> {
-            running = new RunningNode(runtime, batches, nodeRecord, check, state, evaluator);
+            running = new RunningNode(runtime, batches, nodeRecord, check, state, evaluator, procedureNames);
             recovered = null;
         });
     }
@@ -218,6 +220,7 @@ public final class Node {
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setNodeName(runtime.settings().nodeName())
                 .setState(getState())
+                .addAllProcedureNames(procedureNames)
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
                 .putAllCounters(runtime.events().getCountsByName());
         ShardMap shardMap = getShardMap();

@@ -57,10 +57,15 @@ final class RunningNode implements Membership.Host {
             NodeRecord nodeRecord,
             StartupCheck check,
             RecoveredState recovered,
-            Evaluator evaluator) {
+            Evaluator evaluator,
+            List<String> procedureNames) {
         this.nodeRecord = nodeRecord;
         topology = new Topology(
-                check.getShardMap(), nodeRecord.getMemberId(), nodeRecord.getSite(), runtime.getNowNanos());
+                check.getShardMap(),
+                nodeRecord.getMemberId(),
+                nodeRecord.getSite(),
+                procedureNames,
+                runtime.getNowNanos());
         int incarnation = nodeRecord.getIncarnation();
         Messenger messenger = new Messenger(runtime, topology, this::createFrame, batches::getSyncedVoteSequence);
         FailureDetector detector = new FailureDetector(

@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -20,6 +23,8 @@ import java.util.stream.Collectors;
  * @param unavailableShardCount shards without a majority of live, voting members
  * @param laggingGroupCount summed over the live nodes
  * @param isFullyReplicated every voter is live and voting, and knows of no change that it lacks
+ * @param missingProcedures by the name of a live node, the procedures that it lacks and another live node has.
+ *     A rolling change of the jars passes through this state, so it does not affect {@code isFullyReplicated}
  */
 public record ClusterStatus(
         String clusterId,
@@ -35,8 +40,8 @@ public record ClusterStatus(
         long deadLetterCount,
         long deadLetterGroupCount,
         List<SiteSummary> sites,
-        List<NodeSummary> nodes) {
-
+        List<NodeSummary> nodes,
+        Map<String, List<String>> missingProcedures) {
     /** How long an operator waits for a node before it counts as down. */
     public static final Duration DEFAULT_NODE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -86,7 +91,24 @@ public record ClusterStatus(
                 shardMap.getSitesList().stream()
                         .map(site -> summarizeSite(site, nodes))
                         .toList(),
-                nodes);
+                nodes,
+                findMissingProcedures(results));
+    }
+
+    private static Map<String, List<String>> findMissingProcedures(List<NodeResult<NodeStatus>> results) {
+        Map<String, List<String>> namesByNode = new TreeMap<>();
+        Set<String> allNames = new TreeSet<>();
+        for (NodeResult<NodeStatus> result : results) {
+            NodeStatus status = result.value();
+            if (status != null) {
+                namesByNode.put(result.member().getNodeName(), status.getProcedureNamesList());
+                allNames.addAll(status.getProcedureNamesList());
+            }
+        }
+        namesByNode.replaceAll((_, names) ->
+                allNames.stream().filter(name -> !names.contains(name)).toList());
+        namesByNode.values().removeIf(List::isEmpty);
+        return namesByNode;
     }
 
     private static SiteSummary summarizeSite(Site site, List<NodeSummary> nodes) {

@@ -64,7 +64,9 @@ public final class MembershipAdmin {
             statuses.compute(result.member().getMemberId(), (_, _) -> status);
         }
         if (newest != null) {
-            shardMap = awaitCall(admin.fetchShardMap(newest.getAddress(), timeout));
+            ShardMap fetched = awaitCall(admin.fetchShardMap(newest.getAddress(), timeout));
+            // A replaced node may have become empty since its status.
+            shardMap = fetched.getVersion() > shardMap.getVersion() ? fetched : shardMap;
             admin.getStatuses(shardMap, NODE_TIMEOUT)
                     .forEach(result -> statuses.compute(result.member().getMemberId(), (_, _) -> result.value()));
         }

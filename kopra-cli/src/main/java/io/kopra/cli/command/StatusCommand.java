@@ -92,6 +92,9 @@ public final class StatusCommand implements KopraCommand {
                                 node.laggingGroupCount(),
                                 String.join("; ", node.problems())))
                         .toList()));
+        status.missingProcedures()
+                .forEach((nodeName, names) -> lines.add("Problem: %s lacks procedures that other nodes have: %s"
+                        .formatted(nodeName, Text.escapeText(String.join(", ", names)))));
         for (NodeSummary node : status.nodes()) {
             node.divergences()
                     .forEach(group -> lines.add("%s found different rows in group %s at position %d; repaired sites: %s"

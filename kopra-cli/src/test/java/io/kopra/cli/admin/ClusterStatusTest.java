@@ -12,6 +12,7 @@ import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.core.membership.ShardMaps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -52,6 +53,14 @@ class ClusterStatusTest {
                             : new NodeResult<>(member, status.build(), null));
         }
         return ClusterStatus.summarizeCluster(shardMap, results);
+    }
+
+    @Test
+    void namesTheProceduresThatALiveNodeLacks() {
+        ClusterStatus status =
+                summarizeCluster(SHARD_MAP, Set.of("a1", "a2", "b1", "b2"), node -> node.addProcedureNames("transfer"));
+
+        assertThat(status.missingProcedures()).isEqualTo(Map.of("c1", List.of("transfer")));
     }
 
     @Test

@@ -97,6 +97,7 @@ public final class FailureDetector {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)
+                .addAllProcedureNames(topology.getProcedureNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
                 .setTimedWriteCount(runtime.events().getCount(EventCounts.Event.TIMED_WRITES))
                 .setLateWriteCount(runtime.events().getCount(EventCounts.Event.LATE_WRITES))
@@ -164,7 +165,13 @@ public final class FailureDetector {
     }
 
     public void handleHeartbeat(Peer peer, Heartbeat heartbeat, Frame frame) {
+        boolean hasNewProcedures = !peer.hasSentHeartbeat
+                || !heartbeat.getProcedureNamesList().equals(peer.lastHeartbeat.getProcedureNamesList());
         peer.lastHeartbeat = heartbeat;
+        peer.hasSentHeartbeat = true;
+        if (hasNewProcedures) {
+            topology.listVoterSets().forEach(topology::compareProcedures);
+        }
         if (peer.isSuspected || !heartbeat.getIsHealthy()) {
             updateSuspicion(peer, runtime.getNowNanos());
         }

@@ -14,6 +14,7 @@ public final class Peer {
     boolean isDisconnected;
 
     boolean hasSentFrame;
+    boolean hasSentHeartbeat;
     long lastFrameNanos;
     long lastReplyNanos;
     long lastDirectReplyNanos;

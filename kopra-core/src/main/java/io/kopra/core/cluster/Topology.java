@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
     private final int memberId;
     private final int site;
+    private final List<String> procedureNames;
     private final Map<Integer, Member> membersById = new HashMap<>();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private ShardMap shardMap;
@@ -30,10 +31,11 @@ public final class Topology {
     /** By shard, or null if this node does not store it. Shards with the same voters share one instance. */
     private @Nullable VoterSet[] voterSets = new VoterSet[0];
 
-    public Topology(ShardMap shardMap, int memberId, int site, long nowNanos) {
+    public Topology(ShardMap shardMap, int memberId, int site, List<String> procedureNames, long nowNanos) {
         this.shardMap = shardMap;
         this.memberId = memberId;
         this.site = site;
+        this.procedureNames = procedureNames;
         adoptShardMap(shardMap, nowNanos);
     }
 
@@ -77,7 +79,21 @@ public final class Topology {
                 });
             }
         }
-        return new VoterSet(record, site, peers);
+        VoterSet voters = new VoterSet(record, site, peers);
+        compareProcedures(voters);
+        return voters;
+    }
+
+    /** Called for each voter set whenever a peer reports other procedures than before. */
+    void compareProcedures(VoterSet voters) {
+        voters.sitesLackingProcedures = InstalledProcedures.findLackingSites(voters, procedureNames);
+        voters.hasHeardFromPeer =
+                getSiteCount() == 1 || voters.selectMemberSites(peer -> peer.hasSentHeartbeat) != SiteSets.of(site);
+    }
+
+    /** Returns the sorted names of the procedures that this node has installed. */
+    public List<String> getProcedureNames() {
+        return procedureNames;
     }
 
     public ShardMap getShardMap() {

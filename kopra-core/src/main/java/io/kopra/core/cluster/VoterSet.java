@@ -13,6 +13,10 @@ public final class VoterSet {
     private final int ownSite;
     private final @Nullable Peer[] peers;
 
+    // Maintained by Topology.
+    int sitesLackingProcedures;
+    boolean hasHeardFromPeer;
+
     VoterSet(Shard record, int ownSite, @Nullable Peer[] peers) {
         this.record = record;
         this.ownSite = ownSite;
@@ -65,6 +69,16 @@ public final class VoterSet {
     /** Returns the voting sites that are this node or a peer that has replied lately. */
     public int getResponsiveSites() {
         return selectSites(peer -> peer.isResponsive);
+    }
+
+    /** Returns the sites that lack a procedure which a majority of the sites have installed. */
+    public int getSitesLackingProcedures() {
+        return sitesLackingProcedures;
+    }
+
+    /** Returns whether this node lacks such a procedure, or has yet to hear from any peer which ones there are. */
+    public boolean mayLackProcedures() {
+        return SiteSets.contains(sitesLackingProcedures, ownSite) || !hasHeardFromPeer;
     }
 
     /** Returns the live sites that have free disk space. */

@@ -137,7 +137,9 @@ final class MapPlanner {
                         && observations.canJoin(ownerId)
                         && hasLiveMajorityWithout(shard, memberId)
                         && (observations.downIds().contains(memberId)
-                                || (movingCount < maxMovingCount && isIntact(shard)))) {
+                                || (movingCount < maxMovingCount
+                                        && isIntact(shard)
+                                        && keepsProcedures(shard, memberId, ownerId)))) {
                     editor.startJoin(index, site, ownerId);
                     movingCount++;
                 }
@@ -161,6 +163,15 @@ final class MapPlanner {
 
     private boolean isIntact(Shard shard) {
         return ShardRecords.countVoters(shard, observations::isLive) == shard.getMemberIdsCount();
+    }
+
+    /** A majority defines a shard's procedures, so a move must not leave one of them to a minority of the voters. */
+    private boolean keepsProcedures(Shard shard, int memberId, int successorId) {
+        return observations.getProcedureNames(memberId).stream()
+                .filter(name -> !observations.getProcedureNames(successorId).contains(name))
+                .noneMatch(name -> ShardRecords.countVoters(
+                                shard, id -> observations.getProcedureNames(id).contains(name))
+                        == ShardRecords.getMajority(shard));
     }
 
     private boolean hasLiveMajorityWithout(Shard shard, int memberId) {

@@ -174,6 +174,7 @@ public final class Membership {
         if (resync == null && !context.batches().isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(context.isDiskFull())
+                    .addAllProcedureNames(context.topology().getProcedureNames())
                     .putAllCopiedJoinEpochs(copier.getCopiedJoinEpochs());
             sendMessage(
                     controllerId, Lane.CONTROL, MembershipMessage.newBuilder().setMemberReport(report));

@@ -1,6 +1,7 @@
 package io.kopra.core.membership;
 
 import io.kopra.core.proto.MemberReport;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,6 +29,12 @@ record Observations(
     boolean canJoin(int memberId) {
         MemberReport report = liveReports.get(memberId);
         return report != null && !report.getIsDiskFull();
+    }
+
+    List<String> getProcedureNames(int memberId) {
+        return liveReports
+                .getOrDefault(memberId, MemberReport.getDefaultInstance())
+                .getProcedureNamesList();
     }
 
     boolean hasCopied(int memberId, int shard, long joinEpoch) {

@@ -31,6 +31,7 @@ public final class LeaderChoice {
                 && replica.hasRows()
                 && (replica.getMark() == null || canCatchUpInElection(replica))
                 && !context.isDiskFull()
+                && !voters.mayLackProcedures()
                 && context.detector().isStable()
                 && context.terms().getHolderSite(replica.getShard(), context.getSite()) == context.getSite()
                 && leases.hasMajorityGrant(voters);
@@ -49,6 +50,7 @@ public final class LeaderChoice {
         Placement placement = getLeadingPlacement(replica);
         boolean isAssigned = Placements.isAssigned(placement);
         int candidates = preferSites(liveSites, isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL);
+        candidates = preferSites(candidates, ~voters.getSitesLackingProcedures());
         candidates = preferSites(candidates, voters.getWritableSites(context.isDiskFull()));
         if (!context.detector().isHealthy()) {
             candidates = preferSites(candidates, ~SiteSets.of(ownSite));

@@ -1,10 +1,12 @@
 package io.kopra.core.routing;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ProcedureCall;
 import io.kopra.core.NodeContext;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.read.ReadService;
 import io.kopra.core.replica.Placements;
@@ -82,6 +84,15 @@ public final class Router {
         }
     }
 
+    /** Evaluating such a call would refuse it for good, or make a message a dead letter. */
+    private boolean callsMissingProcedure(Call call) {
+        ProcedureCall procedureCall = call.hasDelivery()
+                ? call.getDelivery().getMessage().getProcedureCall()
+                : call.getRequest().getCommit().getProcedureCall();
+        return !procedureCall.getName().isEmpty()
+                && !context.topology().getProcedureNames().contains(procedureCall.getName());
+    }
+
     private void routeWrite(Replica replica, VoterSet voters, PendingCall call) {
         if (!voters.hasLiveMajority()) {
             CallTable.failWithoutMajority(call, voters);
@@ -90,6 +101,10 @@ public final class Router {
         int site =
                 leaderChoice.chooseLeaderSite(replica, voters, call.getOrigin().declinedSites());
         if (site == context.getSite() || leaderChoice.canTakeBack(replica, voters)) {
+            if (voters.mayLackProcedures() && callsMissingProcedure(call.getCall())) {
+                call.sendError(ErrorCode.UNAVAILABLE, "The only site that can lead the group now lacks the procedure");
+                return;
+            }
             writes.submitWrite(replica, call);
             if (call.getRequest().hasCommit() && !call.isDone() && !context.isLeading(replica)) {
                 context.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);

@@ -35,6 +35,20 @@ class MapPlannerTest {
     private ShardMap shardMap = createMap(5, 2, 64);
     private int joinCount;
 
+    @Test
+    void movesNoShardThatWouldLeaveAProcedureToAMinority() {
+        List.of(0, 1, 2).forEach(site -> addNode("bare" + site, site));
+        planOnce(Map.of(11, 1L, 12, 1L, 13, 1L));
+        for (int round = 0; round < 100; round++) {
+            planOnce(Map.of());
+        }
+
+        assertThat(shardMap.getShardsList())
+                .map(shard -> ShardRecords.countVoters(shard, id -> id > 10))
+                .contains(2)
+                .doesNotContain(3);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 10, 50, 200})
     void addedNodeGetsAnEvenShareWithFewMovesAndFewPeers(int nodesPerSite) {
@@ -199,7 +213,12 @@ class MapPlannerTest {
         Map<Integer, MemberReport> reports = new HashMap<>();
         for (Member member : shardMap.getMembersList()) {
             if (!downIds.contains(member.getMemberId()) && !admissionTokens.containsKey(member.getMemberId())) {
-                reports.put(member.getMemberId(), MemberReport.getDefaultInstance());
+                reports.put(
+                        member.getMemberId(),
+                        MemberReport.newBuilder()
+                                .addAllProcedureNames(
+                                        member.getNodeName().startsWith("bare") ? List.of() : List.of("transfer"))
+                                .build());
             }
         }
         for (int index = 0; index < shardMap.getShardsCount(); index++) {

@@ -15,6 +15,8 @@ import io.kopra.api.Shards;
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Replacement;
 import io.kopra.core.NodeSettings.Timing;
 import io.kopra.core.membership.ShardMaps;
@@ -30,6 +32,7 @@ import io.kopra.verify.simulation.workload.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +40,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Schedules in which shards move between nodes. */
 class MembershipScenarioTest {
     private ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void homeThatLacksTheProceduresLeadsOnlyOnceItHasThem() {
+        for (boolean hasProcedures : List.of(false, true)) {
+            script.getMachine(A).setHasProcedures(hasProcedures);
+            script.getMachine(A).killProcess().run();
+            script.runUntil(
+                    () -> Objects.requireNonNullElse(script.getMachine(A).getStatus(), NodeStatus.getDefaultInstance())
+                                    .getState()
+                            == NodeState.RUNNING);
+
+            for (int count = 0; count < 3; count++) {
+                script.commitWrite(A);
+                script.runFor(LEASE_NANOS);
+            }
+
+            assertThat(script.describeReplica(GROUP_ID, A).getIsLeader()).isEqualTo(hasProcedures);
+        }
+        script.auditCluster();
+    }
 
     @Test
     void movingSystemShardRegainsItsMajorityUnaidedAfterDisksAreLost() {

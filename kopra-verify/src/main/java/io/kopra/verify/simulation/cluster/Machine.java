@@ -1,6 +1,7 @@
 package io.kopra.verify.simulation.cluster;
 
 import io.kopra.api.KopraException;
+import io.kopra.api.Procedure;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
@@ -28,6 +29,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
     private @Nullable Runnable interruption;
     private int stepsUntilInterruption;
+    private boolean hasProcedures = true;
 
     Machine(SimulatedCluster cluster, String name, int site) {
         this.cluster = cluster;
@@ -47,6 +49,15 @@ public final class Machine {
 
     public int getSite() {
         return site;
+    }
+
+    /** Sets whether the processes that start from now on load the cluster's procedures. */
+    public void setHasProcedures(boolean hasProcedures) {
+        this.hasProcedures = hasProcedures;
+    }
+
+    Map<String, Procedure> getProcedures() {
+        return hasProcedures ? cluster.getProcedures() : Map.of();
     }
 
     public Hardware getHardware() {

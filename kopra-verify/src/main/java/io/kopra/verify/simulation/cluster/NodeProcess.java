@@ -77,7 +77,7 @@ final class NodeProcess implements Workers {
                         machine.getData().handleDataLoss(reason);
                         throw new Killed();
                     });
-            node = new Node(nodeSettings, environment, cluster.getProcedures());
+            node = new Node(nodeSettings, environment, machine.getProcedures());
             scheduleIteration();
         });
     }

@@ -11,6 +11,7 @@ import static io.kopra.verify.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -111,11 +112,16 @@ class StartupScenarioTest {
         script.dropMessages(
                 sent -> sent.message().getGroupId().equals(groupId) && unreachedSites.contains(sent.receiverSite()));
         script.submit(A, script.createWrite(groupId));
+        script.runFor(2 * ROUND_TRIP_NANOS);
+        unreachedSites.add(B);
+        script.runFor(LEASE_NANOS);
+        // A listing makes B store the group's header, whose sequence is that of the storing batch.
+        script.getMachine(B).runOnNode(node -> node.listGroups(ListGroupsRequest.getDefaultInstance(), _ -> {}));
+        script.runFor(LEASE_NANOS);
         script.createGroups(List.of("later"));
         script.runFor(LEASE_NANOS);
         MachineData.Backup backup = getData(C).createBackup();
         Runnable reveal = hideProgress(List.of(C));
-        unreachedSites.add(B);
         unreachedSites.remove(C);
         script.runUntil(() -> script.sentMessages.stream()
                 .anyMatch(sent -> sent.senderSite() == C
@@ -387,7 +393,7 @@ class StartupScenarioTest {
     }
 
     private void rollBackWithoutA(MachineData.Backup backup, Runnable reveal) {
-        script.isolateSites(A);
+        separateMembers(A, C);
         getData(C).restoreBackup(backup, false).run();
         reveal.run();
         awaitRunning(C);

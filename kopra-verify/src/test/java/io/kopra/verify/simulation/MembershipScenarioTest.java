@@ -64,20 +64,7 @@ class MembershipScenarioTest {
     @Test
     void movingSystemShardRegainsItsMajorityUnaidedAfterDisksAreLost() {
         script.commitWrite(A);
-        script.cluster.markRetiring(script.getMachine(A));
-        Member spare = script.cluster.addMachine(A).createMember();
-        assertThat(script.changeMembership(
-                        E,
-                        MembershipChange.newBuilder()
-                                .setReplace(Replacement.newBuilder()
-                                        .setNodeName("a1")
-                                        .setNewNodeName(spare.getNodeName())
-                                        .setNewAddress(spare.getAddress()))))
-                .isNull();
-        script.runUntil(
-                () -> ShardRecords.getSystemShard(script.cluster.getMembership().getLatestMap())
-                                .getJoinsCount()
-                        > 0);
+        Member spare = startMoveOfSystemShard();
 
         List.of(B, C)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
@@ -375,5 +362,48 @@ class MembershipScenarioTest {
             script.runFor(LEASE_NANOS / 2);
         }
         script.runFor(ROUND_TRIP_NANOS);
+    }
+
+    /** Otherwise two maps would have one version. */
+    @Test
+    void fallbackBuildsOnACommittedMapThatOnlyUnreachableVotersHaveAdopted() {
+        Machine spare = script.cluster.getMachine(startMoveOfSystemShard());
+        script.runFor(LEASE_NANOS / 4);
+        long version = script.cluster.getMembership().getLatestMap().getVersion();
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getShardMapVersion() > version
+                    && List.of(B, C).contains(transmission.getSender().getSite())
+                            != List.of(B, C).contains(transmission.getReceiver().getSite())) {
+                transmission.dropFrame();
+            }
+        });
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setMinPosition(100)))
+                .isNull();
+
+        script.runUntil(() -> spare.sumCounters().getOrDefault("map_fallbacks", 0L) > 0);
+        script.runFor(LEASE_NANOS / 10);
+
+        assertThat(script.cluster.getMembership().getLatestMap().getVersion()).isEqualTo(version + 2);
+        heal.run();
+        script.awaitSettledMembers();
+    }
+
+    /** Returns the node that replaces A. */
+    private Member startMoveOfSystemShard() {
+        script.cluster.markRetiring(script.getMachine(A));
+        Member spare = script.cluster.addMachine(A).createMember();
+        assertThat(script.changeMembership(
+                        B,
+                        MembershipChange.newBuilder()
+                                .setReplace(Replacement.newBuilder()
+                                        .setNodeName("a1")
+                                        .setNewNodeName(spare.getNodeName())
+                                        .setNewAddress(spare.getAddress()))))
+                .isNull();
+        script.runUntil(
+                () -> ShardRecords.getSystemShard(script.cluster.getMembership().getLatestMap())
+                                .getJoinsCount()
+                        > 0);
+        return spare;
     }
 }

@@ -26,6 +26,8 @@ idle peers would keep each other writing.
 
 ## The start-up check
 
+This form counted the starting node itself, and could lose commits. [start-up.md](start-up.md) has its replacement.
+
 It passes when every peer has answered, or 500 ms after a majority of each shard has. Starting nodes answer from their
 disks, so five simulated sites that lose power together run again within two round trips. The wait for a silent peer could be
 short only because a later answer is still checked.

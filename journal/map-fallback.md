@@ -1,0 +1,33 @@
+# The map that its own shard cannot commit
+
+A site has no voter while its member joins. With three sites, `node replace` leaves the system shard two voters, and if one of them loses its disk, nobody can commit the
+map that ends the join. All data is there: the former voter and the remaining one are a majority of sources. On d36893c, with one shard, the cluster
+was still stuck after 120 polls of `node list`. The simulator had an operator who ran `node recover` for it.
+
+| Option | Why not, or why |
+|---|---|
+| The former voter goes on voting for the system group | Voters for one group, in every message's path |
+| The joining member starts to vote by itself after its copy | A concurrent map may redirect the join, and its successor would copy from a former voter that no longer has the site's votes |
+| The remaining voter forces a map when an empty node asks for admission | The disk may only be unmounted. With five sites, each repair of the scheme left another schedule that forked the map |
+| One Paxos instance among the sources (chosen) | A majority of sources meets every majority of voters. Needs no evidence of a loss, so it also covers a voter that is only down |
+
+A source's promise ends its votes in the shard's epoch, and carries the last map in its log. The proposer builds on the newest of
+those, since it may be committed. If that map already ends the epoch, it is proposed unchanged, because the next epoch's voters may have gone on from it.
+A source that has promised proposes too, so a failed proposer leaves no shard stopped. A source's promise is a vote like any other, so a
+[resync](start-up.md) fetches it. That clause and the choice among logged maps were checked by reasoning and random seeds only.
+
+It replaces the snapshot read with which a voter looked for a lost activation. The simulator has no operator any more, and has a fault that fails voters while
+the system shard moves. The same script on real processes now ends fully replicated after one fallback, and `bench mail` verifies.
+
+# A node without the cluster's procedures
+
+A node that was added without `procedure_jars` led a third of the groups, and refused their calls for good.
+
+| The cluster's procedures are | Why not, or why |
+|---|---|
+| Those of any node | The first node of a rolling installation would lead every group |
+| A list in the map | One more command, and a way to remove a name |
+| Those that a majority of a shard's voters have (chosen) | Heartbeats carry the names, and each node reaches the same result. Installation and removal need no step |
+
+Bare nodes in most sites would become that majority, so the controller starts no planned move that leaves a procedure to a minority. If only a bare node can lead a group,
+it answers such a call with `UNAVAILABLE`. `status` names every difference, but stays "fully replicated", which a rolling change waits for between nodes.

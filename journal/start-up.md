@@ -1,0 +1,98 @@
+# A starting node must not vouch for its own disk
+
+## The problem
+
+The check in [disk-loss.md](disk-loss.md) counted the starting node toward its own majority. Five sites: kill d and e, copy c's
+directory, commit, put the copy back, cut off a and b, start c, d and e. On d36893c a current read at c returned the old value, and a second
+commit was acknowledged at position 2. The simulator could not find it, because it turned each loss that some peer had not seen into a wipe.
+The campaign likewise waited until every peer had seen past the copy. Both had been fitted to the documented limit.
+
+With the same script, c now stays `starting`, both requests get `NO_MAJORITY`, and after the heal c is rebuilt and reads the new value.
+
+## The proof
+
+| Option | Why not, or why |
+|---|---|
+| No proof: every restart asks more than a majority | A crash during an outage would need an operator |
+| A marker for a clean stop, on the disk | A copy has it too |
+| Written by the WAL thread, bound to the log id | Needs a hook in the storage engine. A disk that has since run on another host has the same log id |
+| Written by the event loop before a sync's actions, bound to the incarnation's random id (chosen) | Two stores to a mapped page for each batch. The comparison is in the core, so the simulator runs it |
+
+A disk that is behind its proof is treated as having none, and is not set aside for that alone. Otherwise restoring every node from one cold copy
+would empty the cluster. One site has no peers to ask, so there it waits for the operator. One case remains that no local proof can
+exclude: a disk runs on another host, is rolled back to the moment at which it left, and returns to the first host, which has not rebooted.
+
+My first version kept an old proof during a resync. The node votes for about a second before it has a new one, so a second rollback, to the disk that the
+old proof attested, passed. A review found that; the proof is now erased first.
+
+## Without a proof
+
+Comparing WAL sequences shows only what the answering peers have seen. The leader may be the only one that saw the vote.
+
+| Option | Why not, or why |
+|---|---|
+| Rebuild under a new member id | A power loss would cost a full copy, and a cluster that reboots has no sources |
+| Every frame carries its sender's view of all peers' sequences | A cost on each frame, and it still misses undecided entries |
+| Mark the groups that peers list, and vote at once | A marked group must not promise. If the only holder of a half-accepted entry dies, it never can |
+| Run the shard copy over the existing data, for the groups that can matter (chosen) | Each copied record only raises a replica, so the code existed |
+
+The resync needs listings from three verified sources of five, or from all. A source lists a group if its header is newer than the
+node's change-list cursor for that source, or it has a tail, or a promise above its accepted ballot. I first used the source's synced
+sequence as the bound. That is wrong: the source may since have dropped a list entry because the node held it, in a batch that is now lost.
+A first round asks each source which shards have such groups, since 4,096 listings, 64 at a time, would add 64 round trips to every `kopra init`.
+
+**Wrong guess: no resync is needed if every peer has kept running.** Each has then noted every vote that it counted. But the node also counts its
+own vote, acknowledges the client, and may lose that batch before any frame has mentioned it. Such an entry is still a tail at the
+peers, so this case lists only tails and promises. It also needs each frame's sequence to be read when the frame is sent. It was read when
+the frame's first message was added, so a frame could carry a vote that it did not advertise.
+
+## Fencing the lost votes
+
+A leader may hold a lost vote, or have yet to receive it, and join it to a vote that a source casts after its listing.
+
+| Option | Why not, or why |
+|---|---|
+| Votes carry a vector of incarnations, as in "Recovering Shared Objects Without Stable Storage" | Changes the busiest messages and every tally, for a rare event |
+| The sources ignore the unreachable peer until it acknowledges the restart | More durable state, which can be rolled back too |
+| Every peer ignores the old incarnation from its answer on (chosen if all answer) | The votes that it already holds are covered by the sequence that it reports. Needs no majority, so a rebooted cluster returns |
+| A new epoch with the same members (chosen otherwise) | Leaders already drop an old epoch's votes. Costs one map version, and needs the system shard |
+
+The request for an epoch first went only to the controller's address. A scripted test that cut that one link hung, so any receiver now passes it on.
+
+A node that has resynced is still rebuilt if a returning peer has seen past its disk, because that peer's cursors name sequences that are now reused.
+
+## Which test needs which clause
+
+Each variant was built in turn and run against `StartupScenarioTest`.
+
+| Variant | Result |
+|---|---|
+| The node trusts its disk, as before | 9 of 16 tests fail; four with a stale read |
+| Any proof counts, whatever its sequence | Stale read |
+| The proof is written before the resync | The old disk restarts and runs |
+| Sequences are compared, and nothing is fetched | The committed entry is missing |
+| Unverified peers count | Two rolled-back nodes run |
+| Only verified peers count | A rebooted cluster never runs |
+| Empty peers do not count as answers | The same, with one disk lost |
+| No new epoch; or no fence at the answer | Each fails its test of a commit on two disks and the lost vote |
+| Changed groups, tails or promises are not listed | Each loses that vote |
+| The frame's sequence is read early | A frame advertises less than its votes |
+
+The last four variants first survived. A header's sequence is that of the batch that stores it, so every recently changed group was listed anyway.
+
+Random seeds found three faults, all of liveness. A former voter had no round trips to sort its sources by. A source that answered and then lost
+its disk was awaited forever. Requests of two incarnations displaced each other's registration for a checkpoint.
+
+## Measured
+
+Five local nodes of 1 GiB, 4,096 shards, `bench mail --groups 20000 --rate 1000`, on a machine with a load average of 30 to 50 on 32 cores.
+One run. A reboot is a kill and the deletion of the proof; the time is from `starting` to `running` in the log, in a cold JVM. The run verified.
+
+| Reboot | Time | Groups compared | Bytes fetched |
+|---|---|---|---|
+| One node, down for 10 s | 5 s | 2 | 13 KB |
+| The same while another site is down | 11 s | 4,345 | 4.5 MB |
+| All five | 11 to 14 s | 20,001 each | At most 207 KB |
+
+The last row compares every group that was changed within the redo window, because of the header's sequence above. The sequence of the last record would make that
+a few hundred.

@@ -84,3 +84,8 @@ After a restore into a new cluster at the same addresses, a running client kept 
 
 None of the others was built or timed. The refusal is `PERMISSION_DENIED` without a position, which ends a watch and leaves an earlier copy of a commit
 undecided. Callers that send no id are not protected, nor is a client in the round trip before it gets its first map.
+
+## Framed streams
+
+The client has left gRPC, and shares the node's pacing rule: one bucket for all its connections, 16 flushes and then one a millisecond. [reactor.md](reactor.md) has the figures.
+It has no fallback for a node that serves only gRPC, which would be a second transport for the length of one upgrade.

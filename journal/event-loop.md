@@ -80,7 +80,7 @@ millisecond with no code. The guess that wake-ups dominate this thread was wrong
 protobuf about 90, TLS about 70, `epoll` 27 and `recv` 21; most of the rest was gRPC and HTTP/2 framing. Those costs are
 per frame, so only fewer frames reduce them. Netty's leak detector had 17 samples, and is now off in a node process.
 
-Not tried: running Netty on the loop's own thread. It would remove the remaining hand-offs, but would put TLS handshakes
+Not tried then ([reactor.md](reactor.md) has it now): running Netty on the loop's own thread. It would remove the remaining hand-offs, but would put TLS handshakes
 and the decoding of a 96 MiB frame ahead of leases, and lower one node's peak.
 
 ## Workers

@@ -108,3 +108,29 @@ The benchmarks use an admin certificate, which is not metered. So I built a node
 second, measuring and copying had 46 of the I/O thread's 3,200 samples (1.4%), and the callback of a ready call, which every role pays, had 12.
 Alternating runs at 6,000 a second on shared cores were too noisy to show that: 8.6, 7.3, 9.2 and 8.3 s of that thread metered, the first of them
 cold, against 7.0, 7.3, 7.5 and 7.2 s.
+
+## Unary calls
+
+With 800 connections of unary calls at 2.5 times its capacity, a node on one core served almost nothing. One pass of the I/O thread read every waiting call before it wrote any
+response, so each pass was longer than the last. The open calls passed the limit on connections' memory, the node closed connections, and their handshakes took the core.
+
+`UnaryLoad` against three sites with `--node-memory 1024`, after `taskset` had confined the node to one vCPU. One run each, on a busy machine where the node served about
+6,000 to 9,000 calls a second.
+
+| Each line adds to the one above | Offered a second | Served | Afterwards, at 4,000 a second |
+|---|---|---|---|
+| Handshakes and heartbeats on other threads ([reactor.md](reactor.md)) | 22,000 | 0 in 13 of 15 seconds | Nothing for 12 s |
+| `OVERLOADED` is written at the HTTP/2 layer, once a pass has taken 40 ms | 24,000 | 3,300 | Normal after 1 s |
+| **A refused connection is not read for 400 ms** | 20,000; 23,000 | 7,600; 8,500 | Normal after 1 s, with some refusals |
+| Not kept: passes of 100 ms | 19,000 | 6,100 | Normal after 1 s |
+
+Two guesses were wrong. I expected the first line to be enough. And I expected a refusal below gRPC to be nearly free, but it still took about 20 µs, because each had its own
+`recv`, TLS records and `send`. The pause makes a dozen calls share them.
+
+A low `MAX_CONCURRENT_STREAMS` was not tried. It is a setting of the whole connection, which watches share, and it moves the queue into the client, where calls expire unanswered.
+
+## File descriptors
+
+The limit on connections followed only the heap, and exempted admin certificates, so connections could take every descriptor. Now handshakes get an eighth of `RLIMIT_NOFILE`, and
+established connections other than peers' three eighths. With a limit of 1,024 and 1,100 connections, a node held 543 descriptors with admin certificates and 520 with client
+certificates, and `mail` beside them failed nothing.

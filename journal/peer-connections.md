@@ -48,3 +48,24 @@ caller's. A change of connection can reorder two frames once, which the protocol
 879dd19 one at a time under `mail`, with no failed transaction.
 
 Removing the `StreamOpened` message broke the incremental build, because the generated class stayed behind. It is kept.
+
+## Framed connections
+
+Peers no longer use gRPC ([reactor.md](reactor.md)), and the return address is a field of the hello. gRPC had overwritten the 2 s `TCP_USER_TIMEOUT` with its keepalive timeout of
+10 s. Its keepalive also found a proxy that acknowledges without forwarding, so an idle connection now sends an empty frame every 5 s, and closes after 15 s of silence.
+
+A connection moves at most one send buffer for each round trip: 46 MB/s at 90 ms with Linux's default. `SO_SNDBUF` is capped even lower, by `wmem_max`, and turns autotuning off. Several
+connections for a lane would reorder pipelined entries. So the systemd unit raises `tcp_wmem` and `tcp_rmem`. The gain was not measured, because the local proxy delays bytes above TCP.
+
+## A renewed certificate still expired
+
+A resumed TLS session has the certificates of its first handshake. After a renewal, peers resumed sessions from before it for five minutes, and refused each other from the old expiry on.
+
+| Option | Verdict |
+|---|---|
+| Turn the client's session cache off | Clients in other languages would still resume |
+| Turn the server's tickets off | In Netty that is a JVM-wide property |
+| **New contexts for each version of the files** | A context resumes only its own sessions. It also replaces the reloading key and trust managers, and the order of construction described above |
+
+That alone would still break every link at the same moment. So a link opens a new connection 10 s before either certificate expires, and closes the old one a second later.
+Three nodes had certificates of 50 s, renewed after 15 s of `mail` at 300 a second. d36893c failed 7,565 transactions; now none fails, and the slowest write takes 110 ms.

@@ -83,3 +83,7 @@ by which earlier changes were judged.
 
 The two pacing rows were switched every 4 s in one cluster. The host stole about a core in those runs, so the misses (0.2 to 9%) decide nothing, and I left the
 latency alone.
+
+## Removed
+
+The gain was mostly in the I/O thread, which the data path no longer uses ([reactor.md](reactor.md)), and the long runs never confirmed it. Pinning was removed without a new measurement.

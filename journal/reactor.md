@@ -75,3 +75,12 @@ The method is as above, with a warm-up of 26 s.
 
 So at that commit the removed delays had spent the transport's gain in CPU on 1.5 ms of latency. In the unary runs one I/O thread is saturated in both builds. The old one then
 passes everything on in large bursts, which probably explains its cheaper loop.
+
+## Requests that no client batches
+
+`bench mail --connections 400` gives 2,000 Java clients. One pair of runs at 30,000 a second, with the group store, on a very busy machine: the loops took 310 against 247% of a core, and the
+servers 4.94 against 4.25 cores. `send` was a quarter of the loop. Only 14% of that run was in budget, so the ratio is weak evidence: late requests arrive in batches.
+
+The generator is the limit of this measurement. Each client has a thread and about 5 MB of heap, and young collections paused it for 115 to 240 ms. With a pre-touched heap at 15,000 a second,
+95.6% were in budget, nearly all misses fell in one second, at every site alike, and the servers used no more CPU than in the colder batched run before it. At 80,000 a second on the idle machine,
+with two arrival threads and clients that connected during the run, none was in budget while the loops were at 55 to 80%. That run was not repeated.

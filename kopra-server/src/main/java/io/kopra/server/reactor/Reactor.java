@@ -46,33 +46,10 @@ public final class Reactor {
     /** The previous iteration emptied its queues. */
     private boolean isKeepingUp;
 
-    private boolean isDelaying;
-
     /** A channel handler has called the protocol since the last flush. */
     private boolean hasUnflushedEvent;
 
     private volatile boolean isAwaitingJobs;
-    /** For one experiment: the word in the file that KOPRA_VARIANT_FILE names. */
-    public static volatile String variant = "";
-
-    static {
-        String file = System.getenv("KOPRA_VARIANT_FILE");
-        if (file != null) {
-            Thread.ofPlatform().daemon().start(() -> {
-                while (true) {
-                    try {
-                        variant = java.nio.file.Files.readString(java.nio.file.Path.of(file))
-                                .strip();
-                    } catch (java.io.IOException _) {
-                        variant = "";
-                    }
-                    LockSupport.parkNanos(100_000_000);
-                }
-            });
-        }
-    }
-
-    private int eagerEventCount;
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
@@ -224,12 +201,9 @@ public final class Reactor {
             }
             iterationCount = Math.incrementExact(iterationCount);
             if (wasDelayed) {
-                pacer.recordDelay(eventCount + eagerEventCount);
-                eagerEventCount = 0;
+                pacer.recordDelay(eventCount);
             }
-            isDelaying = true;
             wasDelayed = delayUntil(pacer.recordFlush(startNanos));
-            isDelaying = false;
             pollUntilWork(dueNanos);
         }
     }
@@ -251,7 +225,7 @@ public final class Reactor {
         isKeepingUp = getNanos() < deadlineNanos;
         workers.dispatchJobs(getNanos());
         runJobCallbacks();
-        awaitJobs(variant.equals("nowait") ? 0 : jobDeadlineNanos);
+        awaitJobs(jobDeadlineNanos);
         // Under load, the sync that the previous flush started ends at about this time.
         return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
     }
@@ -300,16 +274,7 @@ public final class Reactor {
         }
         delayCount = Math.incrementExact(delayCount);
         for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
-            if (variant.equals("wake")) {
-                eventLoop.run(remainingNanos);
-                for (Queue<Runnable> queue : queues) {
-                    eagerEventCount += runQueue(queue, endNanos);
-                }
-                runJobCallbacks();
-                workers.dispatchJobs(getNanos());
-            } else {
-                LockSupport.parkNanos(this, remainingNanos);
-            }
+            LockSupport.parkNanos(this, remainingNanos);
         }
         return true;
     }
@@ -333,7 +298,7 @@ public final class Reactor {
                 return true;
             }
         }
-        return isStopped || workers.hasCallbacks() || (!isDelaying && (hasUnflushedEvent || !flushTasks.isEmpty()));
+        return isStopped || hasUnflushedEvent || workers.hasCallbacks() || !flushTasks.isEmpty();
     }
 
     private void signalJobsFinished() {

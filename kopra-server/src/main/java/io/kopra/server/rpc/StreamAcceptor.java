@@ -31,7 +31,7 @@ record StreamAcceptor(
             return;
         }
         credential.requireRole(Role.CLIENT, "A stream");
-        boolean isBulk = hello.getKind() == StreamKind.STREAM_KIND_CLIENT_BULK || Reactor.variant.equals("handoff");
+        boolean isBulk = hello.getKind() == StreamKind.STREAM_KIND_CLIENT_BULK;
         if (hello.getVersion() != ClientProtocol.VERSION
                 || (!isBulk && hello.getKind() != StreamKind.STREAM_KIND_CLIENT)) {
             throw new KopraException(

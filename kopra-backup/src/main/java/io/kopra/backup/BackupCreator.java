@@ -119,9 +119,9 @@ public final class BackupCreator {
         for (String backupId : repository.listStartedIds().reversed()) {
             BackupManifest earlier = repository.readStartedManifest(backupId);
             boolean isFinished = finishedIds.contains(backupId);
-            // An epoch above the map's version shows that every disk was rolled back, so log positions occur again.
+            // If the map lacks the cut, every disk may have been rolled back, and log positions may occur again.
             if (!earlier.getClusterId().equals(shardMap.getClusterId())
-                    || earlier.getCutEpoch() > shardMap.getVersion()) {
+                    || !shardMap.getBackup().getRecentCutRunIdsList().contains(earlier.getRunId())) {
                 break;
             }
             if (!isFinished && earlier.getCutEpoch() == shardMap.getBackup().getCutEpoch()) {

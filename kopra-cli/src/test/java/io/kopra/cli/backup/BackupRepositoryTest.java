@@ -160,6 +160,9 @@ class BackupRepositoryTest {
                     .getClient()
                     .runTransaction("account1", TIMEOUT, transaction -> transaction.putLong(COUNT_KEY, 5))
                     .requireCommitted();
+            // Raises the map's version above the epoch of the repository's backup.
+            rolledBack.runBackupCommand(
+                    0, "create", directory.resolve("other.backup").toString());
             rolledBack.runBackupCommand(0, "create", repository);
             rolledBack.runBackupCommand(0, "restore", repository, "--group=account1");
 

@@ -6,9 +6,12 @@ import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ShardMap;
+import java.util.List;
 
 /** Starts and ends backups and cluster restores in the shard map, and ends a backup whose command has stopped. */
 final class BackupChanges {
+    private static final int MAX_RECENT_CUT_COUNT = 256;
+
     private BackupState observedState = BackupState.getDefaultInstance();
     private long observedNanos;
 
@@ -33,6 +36,7 @@ final class BackupChanges {
                         "Another backup is running; if its command has stopped, run `kopra backup cancel`");
                 if (!ownsCut) {
                     countStart(next, change).setCutEpoch(version).setCutRunId(change.getRunId());
+                    recordCut(next);
                 }
             }
             case RENEW_CUT -> {
@@ -94,6 +98,14 @@ final class BackupChanges {
                 change.getObservedState().getStartCount() == state.getStartCount(),
                 "Another backup or restore has started meanwhile");
         return state.setStartCount(state.getStartCount() + 1);
+    }
+
+    private static void recordCut(BackupState.Builder state) {
+        List<Long> runIds =
+                List.copyOf(state.addRecentCutRunIds(state.getCutRunId()).getRecentCutRunIdsList());
+        state.clearRecentCutRunIds()
+                .addAllRecentCutRunIds(
+                        runIds.subList(Math.max(0, runIds.size() - MAX_RECENT_CUT_COUNT), runIds.size()));
     }
 
     private static BackupState.Builder clearCut(BackupState.Builder state) {

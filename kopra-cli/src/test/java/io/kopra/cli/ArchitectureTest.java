@@ -68,6 +68,47 @@ class ArchitectureTest {
     }
 
     @Test
+    void eachCorePackageImportsOnlyEarlierOnes() {
+        List<String> order = List.of(
+                "model",
+                "environment",
+                "wire",
+                "runtime",
+                "cluster",
+                "clock",
+                "replica",
+                "coordinator",
+                "paxos",
+                "catchup",
+                "routing",
+                "execution",
+                "transaction",
+                "queue",
+                "read",
+                "write",
+                "watch",
+                "scrub",
+                "membership.startup",
+                "membership.copy",
+                "membership",
+                "node");
+        assertThat(listBackwardImports(order)).isEmpty();
+        assertThat(listBackwardImports(order.reversed())).isNotEmpty();
+    }
+
+    /** A package that {@code order} lacks may import no other. */
+    private static List<String> listBackwardImports(List<String> order) {
+        List<String> packages =
+                order.stream().map(name -> "io.kopra.core." + name).toList();
+        return CLASSES.that(resideInAnyPackage("io.kopra.core..")).stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(use -> packages.indexOf(use.getTargetClass().getPackageName())
+                        > packages.indexOf(use.getOriginClass().getPackageName()))
+                .map(use -> use.getDescription())
+                .toList();
+    }
+
+    @Test
     void protocolHasNoThreadsSocketsOrFiles() {
         createIoRule("io.kopra.core..").check(CLASSES);
     }

@@ -9,7 +9,7 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.config.Channels;
-import io.kopra.core.NodeSettings.Timing;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.Intervals;

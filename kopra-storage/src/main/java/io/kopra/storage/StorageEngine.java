@@ -1,9 +1,9 @@
 package io.kopra.storage;
 
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.Storage.BatchReplayer;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.storage.groupstore.OrderedStore;
 import io.kopra.storage.groupstore.StoreProgress;
 import io.kopra.storage.wal.WalDirectory;

@@ -10,7 +10,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.AdminClient;
-import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.model.SiteSets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -12,7 +12,7 @@ import io.kopra.cli.framework.CommandException;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.core.membership.ShardMaps;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

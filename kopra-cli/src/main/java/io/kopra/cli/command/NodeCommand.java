@@ -18,7 +18,7 @@ import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
 import io.kopra.core.membership.ShardMaps;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

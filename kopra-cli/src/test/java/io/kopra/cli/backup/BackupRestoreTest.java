@@ -25,7 +25,7 @@ import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
-import io.kopra.core.transaction.StoredMessages;
+import io.kopra.core.model.StoredMessages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

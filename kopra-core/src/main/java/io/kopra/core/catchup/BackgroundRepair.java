@@ -1,9 +1,9 @@
 package io.kopra.core.catchup;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.BacklogReader;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.WorkKind;
 import io.kopra.core.runtime.Intervals;
@@ -73,7 +73,7 @@ public final class BackgroundRepair {
      * unprocessed change of a backlog counts as a group.
      */
     public long getLaggingGroupCount() {
-        return context.replicas().getBehindCount()
+        return context.replicaLog().getBehindCount()
                 + backlog.countUnprocessedChanges()
                 + Math.max(tailCount, previousTailCount);
     }

@@ -1,7 +1,7 @@
 package io.kopra.core.catchup;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.runtime.EventCounts;
 
 /** The live writes that this node and its peers have timed, as leaders, and those of them that were late. */

@@ -1,7 +1,7 @@
 package io.kopra.core.catchup;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.replica.Activity;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.WorkKind;
 import io.kopra.core.runtime.TicketQueue;

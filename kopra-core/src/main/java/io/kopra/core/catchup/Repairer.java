@@ -1,8 +1,9 @@
 package io.kopra.core.catchup;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.paxos.Learner;
@@ -11,9 +12,8 @@ import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.runtime.SiteSets;
 
 /**
  * Resolves a replica's mark or tail. It asks the leader, which resends. There is an election only if no live node leads
@@ -105,7 +105,7 @@ public final class Repairer {
     }
 
     public void handleFetch(Replica replica, int site, Fetch fetch) {
-        context.replicas().logPromiseIfHigher(replica, fetch.getPromisedBallot());
+        context.replicaLog().logPromiseIfHigher(replica, fetch.getPromisedBallot());
         Mark logEnd = fetch.getLogEnd();
         boolean followsOwnLog = context.isLeading(replica)
                 && Ballots.isSame(logEnd.getBallot(), replica.getAcceptedBallot())
@@ -148,7 +148,7 @@ public final class Repairer {
                                 .setRejected(replica.getPromisedBallot())
                                 .build());
             }
-            context.replicas().logMarkIfBehind(replica, fetch.getUnresolved());
+            context.replicaLog().logMarkIfBehind(replica, fetch.getUnresolved());
             startRepair(replica, fetch.getIsBackground(), fetch.getDeclinedSites(), fetch.getUnresolved());
         }
     }

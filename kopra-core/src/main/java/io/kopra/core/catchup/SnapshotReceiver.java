@@ -1,19 +1,19 @@
 package io.kopra.core.catchup;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.proto.SnapshotRequest;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,7 @@ public final class SnapshotReceiver {
         this.learner = learner;
         this.retention = retention;
         lastTransferId = (long) context.incarnation() << 40;
-        context.replicas().addCommitListener(this::bufferEntry);
+        context.replicaLog().addCommitListener(this::bufferEntry);
     }
 
     boolean hasCapacity() {
@@ -106,7 +106,7 @@ public final class SnapshotReceiver {
         }
         removeTransfer(replica, transfer);
         if (!transfer.nextKey.isEmpty() && !replica.hasRows()) {
-            context.replicas().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            context.replicaLog().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
         return null;
     }
@@ -183,13 +183,13 @@ public final class SnapshotReceiver {
         transfer.waitingChunk = null;
         transfer.nextKey = chunk.getNextKey();
         if (!transfer.nextKey.isEmpty()) {
-            context.replicas().logRecord(replica, record);
+            context.replicaLog().logRecord(replica, record);
             requestChunk(replica, transfer);
             return;
         }
         removeTransfer(replica, transfer);
         record.setInstalledState(chunk.getPosition() == transfer.position ? chunk.getState() : replica.getState());
-        context.replicas().logRecord(replica, record);
+        context.replicaLog().logRecord(replica, record);
         context.countEvent(EventCounts.Event.INSTALLED_SNAPSHOTS);
         retention.queryApplied(replica);
     }

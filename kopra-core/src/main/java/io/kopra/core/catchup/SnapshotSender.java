@@ -2,9 +2,9 @@ package io.kopra.core.catchup;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Mutation;
-import io.kopra.core.NodeContext;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.proto.SnapshotRequest;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.kopra.core.cluster;
 
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Heartbeat;
 import io.kopra.core.proto.HeartbeatReply;
@@ -9,7 +10,6 @@ import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
-import io.kopra.core.runtime.SiteSets;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;

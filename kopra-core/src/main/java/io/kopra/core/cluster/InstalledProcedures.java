@@ -1,6 +1,6 @@
 package io.kopra.core.cluster;
 
-import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.model.SiteSets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.model.SiteSets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.kopra.core.cluster;
 
 import io.kopra.api.proto.Shard;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Heartbeat;
-import io.kopra.core.runtime.SiteSets;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.kopra.core.coordinator;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.BacklogPage;
 import io.kopra.core.proto.BacklogRequest;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -127,7 +127,7 @@ public final class BacklogReader {
         loadingCount++;
         context.replicas().withReplica(groupId, replica -> {
             loadingCount--;
-            context.replicas().logMarkIfBehind(replica, waiting.change().getMark());
+            context.replicaLog().logMarkIfBehind(replica, waiting.change().getMark());
             finishChange(source, waiting.page());
             onProcessed.accept(replica);
         });

@@ -1,19 +1,19 @@
 package io.kopra.core.coordinator;
 
 import com.google.common.collect.Streams;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.Ballots;
 import io.kopra.core.replica.ChangeListKind;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.runtime.TicketQueue;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -1,20 +1,20 @@
 package io.kopra.core.coordinator;
 
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeContext;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.ConfirmedCountdown;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.BacklogPage;
 import io.kopra.core.proto.BacklogRequest;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,10 +1,11 @@
 package io.kopra.core.coordinator;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.proto.Frame;
@@ -15,10 +16,9 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.TermTable;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ShardTerms;
-import io.kopra.core.runtime.SiteSets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -260,7 +260,7 @@ public final class LeaseHolder {
             if (context.topology().findVoters(context.topology().computeShard(change.getGroupId())) != null) {
                 grantor.unprocessedCount++;
                 context.replicas().withReplica(change.getGroupId(), replica -> {
-                    context.replicas().logMarkIfBehind(replica, change.getMark());
+                    context.replicaLog().logMarkIfBehind(replica, change.getMark());
                     if (reply.getHasMore()) {
                         context.replicas().indexOverdueWork(replica);
                     }

@@ -1,11 +1,11 @@
 package io.kopra.core.coordinator;
 
 import com.google.common.hash.Hashing;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.SiteSets;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.runtime.SiteSets;
 import org.jspecify.annotations.Nullable;
 
 /**

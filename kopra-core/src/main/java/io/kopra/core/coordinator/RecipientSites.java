@@ -1,6 +1,6 @@
 package io.kopra.core.coordinator;
 
-import io.kopra.core.runtime.SiteSets;
+import io.kopra.core.model.SiteSets;
 
 /**
  * Which peers must hear of an accept through the change lists. The others hear of it if they still lack it when it

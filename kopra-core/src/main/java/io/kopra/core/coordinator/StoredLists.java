@@ -1,15 +1,15 @@
 package io.kopra.core.coordinator;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.ChangeList;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.replica.ChangeListKind;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.kopra.core.coordinator;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.SiteSets;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 
 /**
  * Decides when this node substitutes for another site, takes over that site's rounds, and takes its own back. Any

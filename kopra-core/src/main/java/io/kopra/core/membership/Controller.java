@@ -5,12 +5,14 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.membership.copy.MembershipSender;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.MemberReport;
+import io.kopra.core.replica.NodeContext;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ final class Controller {
     /** When a restarted node next tries to read the map; never once it has. */
     private long restartReadNanos;
 
-    Controller(NodeContext context, MapStore store, Membership.Sender sender) {
+    Controller(NodeContext context, MapStore store, MembershipSender sender) {
         this.context = context;
         this.store = store;
         restartReadNanos = context.incarnation() > 1 ? 0 : Long.MAX_VALUE;

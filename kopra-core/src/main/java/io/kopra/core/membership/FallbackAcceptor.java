@@ -4,21 +4,23 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
+import io.kopra.core.membership.copy.MembershipSender;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.FallbackReply;
 import io.kopra.core.proto.FallbackRequest;
 import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.ReplicaImage;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.Objects;
 
 /**
@@ -29,10 +31,10 @@ final class FallbackAcceptor {
     private static final ByteString STORED_MAP_KEY = RowSpace.USER.encodeKey(MapStore.MAP_KEY);
 
     private final NodeContext context;
-    private final Membership.Sender sender;
+    private final MembershipSender sender;
     private FallbackState state;
 
-    FallbackAcceptor(NodeContext context, Membership.Sender sender) {
+    FallbackAcceptor(NodeContext context, MembershipSender sender) {
         this.context = context;
         this.sender = sender;
         try (StoreSnapshot snapshot = context.runtime().environment().storage().acquireSnapshot()) {

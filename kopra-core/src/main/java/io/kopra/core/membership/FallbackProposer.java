@@ -2,15 +2,17 @@ package io.kopra.core.membership;
 
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.membership.copy.ShardCopier;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.FallbackReply;
 import io.kopra.core.proto.FallbackRequest;
 import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.runtime.EventCounts;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,7 +33,7 @@ final class FallbackProposer {
             .thenComparing(FallbackReply::getLogBallot, Ballots::compareBallots);
 
     private final NodeContext context;
-    private final Membership.Sender sender;
+    private final MembershipSender sender;
     private final FallbackAcceptor acceptor;
     private final ShardCopier copier;
     private final MapStore store;
@@ -45,7 +47,7 @@ final class FallbackProposer {
 
     FallbackProposer(
             NodeContext context,
-            Membership.Sender sender,
+            MembershipSender sender,
             FallbackAcceptor acceptor,
             ShardCopier copier,
             MapStore store) {

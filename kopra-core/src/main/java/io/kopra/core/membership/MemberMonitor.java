@@ -1,12 +1,13 @@
 package io.kopra.core.membership;
 
 import io.kopra.api.proto.Member;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.MemberProbe;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.replica.NodeContext;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -34,10 +35,10 @@ final class MemberMonitor {
     }
 
     private final NodeContext context;
-    private final Membership.Sender sender;
+    private final MembershipSender sender;
     private final Map<Integer, MemberView> views = new HashMap<>();
 
-    MemberMonitor(NodeContext context, Membership.Sender sender) {
+    MemberMonitor(NodeContext context, MembershipSender sender) {
         this.context = context;
         this.sender = sender;
     }

@@ -5,7 +5,6 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeContext;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.coordinator.ChangeLog;
@@ -14,6 +13,7 @@ import io.kopra.core.membership.copy.CopySource;
 import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.copy.ShardCleaner;
 import io.kopra.core.membership.copy.ShardCopier;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.EpochRequest;
@@ -23,6 +23,7 @@ import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ResyncSummary;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.RecoveredState;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +40,6 @@ public final class Membership {
 
         /** Switches to a newer map. Never called in the middle of other protocol work. */
         void adoptShardMap(ShardMap shardMap);
-    }
-
-    /** Sends a message to any member, this node included. */
-    public interface Sender {
-        void sendMessage(int memberId, Lane lane, MembershipMessage.Builder message);
     }
 
     private final NodeContext context;

@@ -9,6 +9,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -6,6 +6,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
+import io.kopra.core.model.ShardRecords;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

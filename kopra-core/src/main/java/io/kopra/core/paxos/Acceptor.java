@@ -1,11 +1,12 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.RecipientSites;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
@@ -16,10 +17,9 @@ import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Committed;
@@ -50,7 +50,7 @@ public final class Acceptor {
         if (rejectIfSuperseded(replica, ballot)) {
             return;
         }
-        context.replicas().logPromiseIfHigher(replica, ballot);
+        context.replicaLog().logPromiseIfHigher(replica, ballot);
         if (replica.getCommitPosition() > prepare.getCommitPosition() && ballot.getSite() != context.getSite()) {
             learner.sendCommittedEntries(replica, ballot.getSite(), prepare.getCommitPosition(), false, _ -> {});
         }
@@ -114,7 +114,7 @@ public final class Acceptor {
         GroupState stableState = accept.stableState();
         if (stableState != null && !replica.hasRows() && position > replica.getLastPosition()) {
             context.countEvent(EventCounts.Event.SKIPS);
-            context.replicas()
+            context.replicaLog()
                     .logRecord(
                             replica,
                             GroupRecord.newBuilder()
@@ -131,7 +131,7 @@ public final class Acceptor {
      */
     void acceptEntries(
             Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, RecipientSites recipients) {
-        context.replicas().logAccept(replica, ballot, firstPosition, entries);
+        context.replicaLog().logAccept(replica, ballot, firstPosition, entries);
         Mark logEnd = replica.getLogEnd();
         boolean hasEntries = !entries.isEmpty();
         context.batches().runAfterSync(() -> {
@@ -143,7 +143,7 @@ public final class Acceptor {
     private void markMissedEntries(Replica replica, Accept accept) {
         Mark missed = Ballots.createMark(
                 accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
-        context.replicas().logMarkIfBehind(replica, missed);
+        context.replicaLog().logMarkIfBehind(replica, missed);
         if (SiteSets.contains(accept.readerSites() | accept.successorSites(), context.getSite())) {
             replica.addPin();
             context.batches().runAfterSync(() -> {

@@ -1,18 +1,19 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,7 +58,7 @@ public final class Elections {
         Ballot resumingBallot = findResumingBallot(replica, voters);
         if (resumingBallot != null) {
             context.countEvent(EventCounts.Event.RESUMED_ROUNDS);
-            context.replicas().logPromiseIfHigher(replica, resumingBallot);
+            context.replicaLog().logPromiseIfHigher(replica, resumingBallot);
             replicator.startLeading(replica, voters, List.of(), expectsWrite);
             return;
         }
@@ -66,7 +67,7 @@ public final class Elections {
         Ballot ballot = context.createBallot(replica.getPromisedBallot().getRound() + 1, term);
         Election election = new Election(ballot, voters.getEpoch(), expectsWrite);
         context.countEvent(EventCounts.Event.ELECTIONS);
-        context.replicas().logPromiseIfHigher(replica, ballot);
+        context.replicaLog().logPromiseIfHigher(replica, ballot);
         elections.putState(replica, election);
         sendPrepare(replica, election);
     }

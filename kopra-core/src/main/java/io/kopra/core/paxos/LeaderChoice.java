@@ -1,14 +1,14 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.Ballots;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.runtime.SiteSets;
 
 /** Chooses the site that should lead a group. Nodes with the same view choose the same site, so they do not compete. */
 public final class LeaderChoice {

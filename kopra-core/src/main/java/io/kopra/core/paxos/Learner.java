@@ -1,7 +1,6 @@
 package io.kopra.core.paxos;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Fetch;
@@ -9,6 +8,7 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Learn;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.Activity;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.runtime.EventCounts;
@@ -91,7 +91,7 @@ public final class Learner {
             finishLearn(replica, site, learn, onComplete);
             return;
         }
-        ByteString groupKey = replica.createGroupKey();
+        ByteString groupKey = replica.getGroupKey();
         int maxBytes = getTargetBytes(learn);
         replica.addPin();
         context.runtime()
@@ -160,11 +160,11 @@ public final class Learner {
         int knownCount = (int) Math.max(0, commitPosition - lastSkipped);
         record.addAllLearnedEntries(learn.getEntriesList().subList(knownCount, learn.getEntriesCount()));
         context.runtime().events().countEvents(EventCounts.Event.LEARNED_ENTRIES, record.getLearnedEntriesCount());
-        context.replicas().logRecord(replica, record);
+        context.replicaLog().logRecord(replica, record);
         retention.logProgress(replica, 0, learn.getStablePosition());
         if (replica.getCommitPosition() < learn.getCommitPosition()) {
             // The mark that began this repair may have been for the first of the missed entries only.
-            context.replicas().logMarkIfBehind(replica, learn.getLogEnd());
+            context.replicaLog().logMarkIfBehind(replica, learn.getLogEnd());
             sendFetch(replica, site, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
         } else {
             replica.getActivity().nextFetchNanos = 0;

@@ -1,22 +1,23 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.RecipientSites;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.Ballots;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Committed;

@@ -1,15 +1,15 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AppliedQuery;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.Settled;
 
@@ -36,7 +36,7 @@ public final class Retention {
         long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
         boolean isCommitAdvanced = newCommit > replica.getCommitPosition();
         if (isCommitAdvanced || newStable > replica.getStablePosition()) {
-            context.replicas().logProgress(replica, newCommit, newStable);
+            context.replicaLog().logProgress(replica, newCommit, newStable);
             dropRowsIfDemoted(replica);
         }
         return isCommitAdvanced;
@@ -47,7 +47,7 @@ public final class Retention {
         if (replica.hasRows()
                 && !Placements.isRowSite(placement, context.getSite())
                 && replica.getStablePosition() >= placement.getReplicaChangePosition()) {
-            context.replicas().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            context.replicaLog().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }
 
@@ -66,7 +66,7 @@ public final class Retention {
     }
 
     public void handleAppliedQuery(Replica replica, int site, AppliedQuery query) {
-        context.replicas().logMarkIfBehind(replica, query.getLogEnd());
+        context.replicaLog().logMarkIfBehind(replica, query.getLogEnd());
         sendApplied(replica, site, false);
     }
 
@@ -76,7 +76,7 @@ public final class Retention {
                 isFullReplica(replica) ? replica.getCommitPosition() : 0,
                 replica.getStablePosition(),
                 endsCatchUp);
-        if (context.replicas().isDurable(replica)) {
+        if (context.replicaLog().isDurable(replica)) {
             context.sendLazily(replica, SiteSets.of(site), message);
         } else {
             context.batches().runAfterLazySync(() -> context.sendLazily(replica, SiteSets.of(site), message));

@@ -1,7 +1,7 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.wire.Accepted;
 import java.util.ArrayList;
 import java.util.Arrays;

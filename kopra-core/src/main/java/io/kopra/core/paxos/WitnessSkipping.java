@@ -1,13 +1,13 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.Intervals;
-import io.kopra.core.runtime.SiteSets;
 import java.util.List;
 
 /**

@@ -2,8 +2,8 @@ package io.kopra.core.queue;
 
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Response;
-import io.kopra.core.NodeContext;
 import io.kopra.core.proto.Call;
+import io.kopra.core.replica.NodeContext;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -36,7 +36,7 @@ final class CachedRows implements RowReader {
 
     private CachedRows(StoreSnapshot snapshot, Replica replica) {
         this.snapshot = snapshot;
-        groupKey = replica.createGroupKey();
+        groupKey = replica.getGroupKey();
         space = RowSpace.getUserSpace(replica.getState());
     }
 

@@ -1,24 +1,24 @@
 package io.kopra.core.read;
 
-import io.kopra.core.NodeContext;
-import io.kopra.core.NodeSettings;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PositionQuery;
 import io.kopra.core.proto.PositionReply;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -163,7 +163,7 @@ public final class CurrentReads {
         if (SiteSets.countSites(waiter.repliedSites) >= voters.getMajority()) {
             waitersByQuery.remove(waiter.queryId);
             waiter.queryId = 0;
-            context.replicas().logMarkIfBehind(replica, waiter.barrier);
+            context.replicaLog().logMarkIfBehind(replica, waiter.barrier);
             context.replicas().markChanged(replica);
             repairIfStuck(replica, waiter);
         }

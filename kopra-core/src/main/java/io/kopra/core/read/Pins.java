@@ -1,10 +1,10 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
@@ -54,7 +54,7 @@ final class Pins {
             groupId = replica.getGroupId();
             this.position = position;
             state = replica.getState();
-            groupKey = replica.createGroupKey();
+            groupKey = replica.getGroupKey();
             unwrittenEffects = replica.copyUnwrittenEffects();
         }
 

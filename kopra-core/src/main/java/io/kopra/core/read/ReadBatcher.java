@@ -1,8 +1,8 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.NodeContext;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
@@ -123,7 +123,7 @@ final class ReadBatcher {
         }
         extendOverlay(replica, batch);
         RowView rows = new RowView(
-                context.runtime().environment().storage().acquireSnapshot(), replica.createGroupKey(), batch.overlay);
+                context.runtime().environment().storage().acquireSnapshot(), replica.getGroupKey(), batch.overlay);
         long position = replica.getCommitPosition();
         context.runtime().environment().workers().submitJob(() -> executeJobs(rows, jobs), _ -> {
             jobs.forEach(job -> finishJob(job, position));

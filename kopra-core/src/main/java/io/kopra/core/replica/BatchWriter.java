@@ -2,10 +2,10 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.MetadataWrite;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;

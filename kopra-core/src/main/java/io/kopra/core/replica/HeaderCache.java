@@ -2,8 +2,8 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
-import io.kopra.core.transaction.StoredMessages;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

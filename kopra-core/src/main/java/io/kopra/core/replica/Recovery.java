@@ -8,13 +8,14 @@ import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.TermTable;
 import io.kopra.core.proto.WalBatch;
-import io.kopra.core.transaction.StoredMessages;
 import io.kopra.core.wire.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -169,7 +170,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
 
     @Override
     public void applyEffects(Replica replica, ByteString effects) {
-        writes.add(new StoreWrite.ApplyEffects(replica.createGroupKey(), effects));
+        writes.add(new StoreWrite.ApplyEffects(replica.getGroupKey(), effects));
     }
 
     @Override

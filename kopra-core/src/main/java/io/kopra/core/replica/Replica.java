@@ -3,8 +3,9 @@ package io.kopra.core.replica;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
-import io.kopra.core.InvariantViolationError;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.InvariantViolationError;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Effects;
@@ -50,7 +51,7 @@ public final class Replica {
     private Placement placement = Placement.getDefaultInstance();
     private Placement latestPlacement = placement;
 
-    public ActiveGroups.@Nullable Slot firstSlot;
+    ActiveGroups.@Nullable Slot firstSlot;
 
     Ballot promisedBallot = Ballots.NONE;
     Ballot acceptedBallot = Ballots.NONE;
@@ -119,7 +120,7 @@ public final class Replica {
         return shard;
     }
 
-    public ByteString createGroupKey() {
+    public ByteString getGroupKey() {
         if (groupKey == null) {
             groupKey = StoreKeys.createGroupKey(shard, groupId);
         }

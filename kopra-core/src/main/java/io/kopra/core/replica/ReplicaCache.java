@@ -2,18 +2,12 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
-import io.kopra.core.environment.StoreWrite;
-import io.kopra.core.proto.Ballot;
-import io.kopra.core.proto.Entry;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.GroupHeader;
-import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.runtime.TicketQueue;
-import io.kopra.core.wire.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,20 +17,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicas on the heap: loads them on demand, logs their changes, writes them back, and evicts idle ones.
+ * The replicas on the heap: loads them on demand, writes them back, and evicts idle ones.
  *
  * <p>A {@link Replica} reference is valid until the end of the iteration, while it is pinned, and in the actions of a
  * batch that holds one of its records.
  */
 public final class ReplicaCache {
-    /** Learns of each committed entry as it is applied, in order. It must not change the replica's durable state. */
-    public interface CommitListener {
-        void handleCommit(Replica replica, Entry entry);
-    }
 
     /** Bounds the pause that write-back adds to one batch. */
     private static final int MAX_WRITE_BACKS_PER_BATCH = 4096;
@@ -67,9 +56,6 @@ public final class ReplicaCache {
 
     private final ArrayDeque<Replica> changedReplicas = new ArrayDeque<>();
     private final List<Replica> requestedWriteBacks = new ArrayList<>();
-    private final List<CommitListener> commitListeners = new ArrayList<>();
-    private final Replica.Effector effector = new LiveEffector();
-    private final long[] behindCounts;
 
     /** The shards whose deletion has not reached the store. Their groups cannot be loaded until it has. */
     private final BitSet droppingShards = new BitSet();
@@ -85,23 +71,11 @@ public final class ReplicaCache {
         this.batches = batches;
         headers = new HeaderCache(
                 HEADERS_PER_CACHED_GROUP * runtime.settings().capacity().maxCachedGroups());
-        behindCounts = new long[topology.getShardMap().getShardsCount()];
-        recovered.behindCounts().forEach((shard, count) -> behindCounts[shard] = count);
+
         for (Replica replica : recovered.dirtyReplicas()) {
             insertReplica(replica);
             dirtyReplicas.addReplica(replica, replica.dirtySequence);
         }
-    }
-
-    public void addCommitListener(CommitListener listener) {
-        commitListeners.add(listener);
-    }
-
-    /** Returns the number of groups in this node's shards, cached or not, that are {@link WorkKind#BEHIND}. */
-    public long getBehindCount() {
-        return IntStream.range(0, behindCounts.length)
-                .mapToLong(shard -> topology.findVoters(shard) == null ? 0 : behindCounts[shard])
-                .sum();
     }
 
     /** Returns whether so much work waits for the disk that new work should be dropped. */
@@ -162,8 +136,8 @@ public final class ReplicaCache {
         });
     }
 
-    /** Deletes the replicas of those of {@code shards} in which no group is in use, and returns these shards. */
-    public BitSet dropIdleShards(BitSet shards) {
+    /** Forgets those of {@code shards} in which no group is in use, and returns them. The open batch must delete them. */
+    BitSet removeIdleShards(BitSet shards) {
         BitSet idleShards = (BitSet) shards.clone();
         idleShards.andNot(droppingShards);
         loadingGroups.keySet().forEach(groupId -> idleShards.clear(topology.computeShard(groupId)));
@@ -180,10 +154,7 @@ public final class ReplicaCache {
                 replicas.remove(replica.getGroupId());
             }
         }
-        idleShards.stream().forEach(shard -> {
-            behindCounts[shard] = 0;
-            batches.saveDroppedShard(shard);
-        });
+
         headers.clearHeaders();
         droppingShards.or(idleShards);
         batches.runAfterWrite(() -> {
@@ -230,57 +201,13 @@ public final class ReplicaCache {
         return header;
     }
 
-    /** Applies {@code record} to the replica, and appends it to the open batch. */
-    public void logRecord(Replica replica, GroupRecord.Builder record) {
-        GroupRecord built = record.setGroupId(replica.getGroupId()).build();
-        int previousKinds = replica.getWorkKinds();
-        replica.applyRecord(built, effector);
-        RecordCodec.writeRecord(batches.startRecord(), built);
-        finishRecord(replica, previousKinds);
-    }
-
-    /** Like {@link #logRecord}, for a vote that replaces the log from {@code firstPosition} on. */
-    public void logAccept(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries) {
-        int previousKinds = replica.getWorkKinds();
-        replica.applyAccept(ballot, firstPosition, entries);
-        RecordCodec.writeAccept(batches.startRecord(), replica.getGroupId(), ballot, firstPosition, entries);
-        finishRecord(replica, previousKinds);
-    }
-
-    /** Like {@link #logRecord}, for the commit and stable positions. */
-    public void logProgress(Replica replica, long commitPosition, long stablePosition) {
-        int previousKinds = replica.getWorkKinds();
-        replica.applyProgress(commitPosition, stablePosition, effector);
-        RecordCodec.writeProgress(batches.startRecord(), replica.getGroupId(), commitPosition, stablePosition);
-        finishRecord(replica, previousKinds);
-    }
-
-    private void finishRecord(Replica replica, int previousKinds) {
-        if (WorkKind.BEHIND.isIn(previousKinds ^ replica.getWorkKinds())) {
-            behindCounts[replica.getShard()] += WorkKind.BEHIND.isIn(previousKinds) ? -1 : 1;
-        }
+    /** Notes that the open batch holds a record of the replica. */
+    void markDirty(Replica replica) {
         replica.lastSequence = batches.getOpenSequence();
         if (replica.dirtySequence == 0) {
             dirtyReplicas.addReplica(replica, replica.lastSequence);
         }
         markChanged(replica);
-    }
-
-    /** Marks the replica if it cannot account for {@code accept}. */
-    public void logMarkIfBehind(Replica replica, Mark accept) {
-        Mark mark = replica.getMark();
-        if (!replica.accountsFor(accept.getBallot(), accept.getPosition())
-                && (mark == null || !Ballots.selectHigherMark(mark, accept).equals(mark))) {
-            runtime.events().countEvents(EventCounts.Event.MARKED_GROUPS, mark == null ? 1 : 0);
-            logRecord(replica, GroupRecord.newBuilder().setMark(accept));
-        }
-    }
-
-    /** Raises the replica's promise to {@code ballot} if it is lower. */
-    public void logPromiseIfHigher(Replica replica, Ballot ballot) {
-        if (Ballots.isHigher(ballot, replica.getPromisedBallot())) {
-            logRecord(replica, GroupRecord.newBuilder().setPromisedBallot(ballot));
-        }
     }
 
     /** Queues the replica, so that each role that waits on it looks at it again in this iteration. */
@@ -297,11 +224,6 @@ public final class ReplicaCache {
             replica.isChanged = false;
         }
         return replica;
-    }
-
-    /** Returns whether every change to the replica is in the synced WAL. */
-    public boolean isDurable(Replica replica) {
-        return replica.lastSequence <= batches.getSyncedSequence();
     }
 
     /** Has the replica written to the store with the next batch, if the work index is out of date for it. */
@@ -363,7 +285,7 @@ public final class ReplicaCache {
     public RowView openRowView(Replica replica) {
         return new RowView(
                 runtime.environment().storage().acquireSnapshot(),
-                replica.createGroupKey(),
+                replica.getGroupKey(),
                 new RowOverlay(replica.copyUnwrittenEffects()));
     }
 
@@ -484,31 +406,5 @@ public final class ReplicaCache {
 
     private boolean isStored(Replica replica) {
         return replica.dirtySequence == 0 && replica.lastSequence <= batches.getWrittenSequence();
-    }
-
-    private final class LiveEffector implements Replica.Effector {
-        @Override
-        public void applyEffects(Replica replica, ByteString effects) {
-            batches.addWrite(new StoreWrite.ApplyEffects(replica.createGroupKey(), effects));
-            if (replica.unwrittenEffects == null) {
-                replica.unwrittenEffects = new ArrayDeque<>(1);
-            }
-            ArrayDeque<ByteString> unwritten = replica.unwrittenEffects;
-            unwritten.add(effects);
-            replica.appliedEffectsCount++;
-            batches.runAfterWrite(() -> {
-                unwritten.removeFirst();
-                if (unwritten.isEmpty()) {
-                    replica.unwrittenEffects = null;
-                }
-            });
-        }
-
-        @Override
-        public void handleCommit(Replica replica, Entry entry) {
-            for (CommitListener listener : commitListeners) {
-                listener.handleCommit(replica, entry);
-            }
-        }
     }
 }

@@ -1,14 +1,15 @@
 package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.InvariantViolationError;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -70,7 +71,7 @@ public final class ReplicaCodec {
 
     /** Appends the writes that bring the stored header, entries and work index up to date. */
     static void storeReplica(Replica replica, ByteString header, List<StoreWrite> writes) {
-        ByteString groupKey = replica.createGroupKey();
+        ByteString groupKey = replica.getGroupKey();
         writes.add(new StoreWrite.Put(Table.HEADERS, groupKey, header));
         deleteEntries(groupKey, replica.storedStart, Math.min(replica.stablePosition, replica.storedEnd), writes);
         deleteEntries(groupKey, replica.lastPosition, replica.storedEnd, writes);

@@ -15,7 +15,7 @@ public final class ReplicaImage {
     private final RowOverlay overlay;
 
     public ReplicaImage(Replica replica) {
-        groupKey = replica.createGroupKey();
+        groupKey = replica.getGroupKey();
         header = ReplicaCodec.createHeader(replica, replica.lastSequence);
         firstHeapPosition = replica.getFirstHeapPosition();
         heapEntries = replica.copyEntriesFrom(firstHeapPosition);

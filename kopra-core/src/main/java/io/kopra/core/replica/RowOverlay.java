@@ -3,8 +3,8 @@ package io.kopra.core.replica;
 import com.google.protobuf.ByteString;
 import io.kopra.api.RowReader;
 import io.kopra.api.WriteBuffer;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Effects;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package io.kopra.core.replica;
 
 import com.google.common.primitives.Ints;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.model.Ballots;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.TermRange;
 import io.kopra.core.proto.TermTable;

@@ -3,12 +3,12 @@ package io.kopra.core.routing;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Call;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.IndexedSet;
-import io.kopra.core.runtime.SiteSets;
 import java.util.function.Consumer;
 
 /** The admitted calls of a node. It bounds their memory, and ends each one that times out or has no majority. */

@@ -6,18 +6,18 @@ import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
-import io.kopra.core.NodeContext;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ForwardedCall;
 import io.kopra.core.proto.ForwardedResponse;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -72,7 +72,7 @@ public final class Forwarder {
     }
 
     /** Passes a call for a shard in which this node does not vote to a node that does, in this site if possible. */
-    void forwardToShard(PendingCall call) {
+    public void forwardToShard(PendingCall call) {
         Shard shard = context.topology().getShardMap().getShards(call.getShard());
         int siteCount = shard.getMemberIdsCount();
         for (int offset = 0; offset < siteCount; offset++) {

@@ -1,6 +1,6 @@
 package io.kopra.core.runtime;
 
-import io.kopra.core.NodeSettings;
+import io.kopra.core.model.NodeSettings;
 
 /**
  * The timeouts that follow from the lease duration. The examples are for the default of 2 s.

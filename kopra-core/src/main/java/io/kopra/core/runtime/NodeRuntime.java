@@ -1,8 +1,8 @@
 package io.kopra.core.runtime;
 
-import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.model.NodeSettings;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

@@ -1,12 +1,12 @@
 package io.kopra.core.scrub;
 
-import io.kopra.core.NodeContext;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.ScrubMessage;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
-import io.kopra.core.runtime.SiteSets;
 import java.util.LinkedHashSet;
 
 /** A full replica's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
@@ -26,7 +26,7 @@ final class ChecksumResponder {
 
     ChecksumResponder(NodeContext context) {
         this.context = context;
-        context.replicas().addCommitListener((replica, _) -> {
+        context.replicaLog().addCommitListener((replica, _) -> {
             Query query = waitingQueries.findState(replica);
             if (query != null && replica.getCommitPosition() >= query.position()) {
                 answerQuery(replica, query);
@@ -74,7 +74,7 @@ final class ChecksumResponder {
     /** Discards the rows. The background repair then copies them from another full replica. */
     void handleRejection(Replica replica, long position) {
         if (answers.remove(new Answer(replica.getGroupId(), position)) && replica.hasRows()) {
-            context.replicas().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            context.replicaLog().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }
 

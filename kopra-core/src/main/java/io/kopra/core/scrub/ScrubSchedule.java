@@ -1,10 +1,10 @@
 package io.kopra.core.scrub;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.StoreKeys;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,14 +1,14 @@
 package io.kopra.core.scrub;
 
 import io.kopra.api.proto.Divergence;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ScrubMessage;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Map;

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.ClientPositions;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;

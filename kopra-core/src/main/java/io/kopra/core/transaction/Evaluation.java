@@ -2,6 +2,7 @@ package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupState;
 

@@ -1,6 +1,7 @@
 package io.kopra.core.transaction;
 
 import io.kopra.api.RowReader;
+import io.kopra.core.model.ClientPositions;
 import io.kopra.core.proto.GroupState;
 
 /**

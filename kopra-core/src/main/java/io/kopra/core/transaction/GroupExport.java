@@ -15,6 +15,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupCut;
 import io.kopra.core.proto.GroupState;

@@ -6,6 +6,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.StoredDeadLetter;

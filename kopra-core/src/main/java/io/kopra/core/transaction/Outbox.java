@@ -3,7 +3,7 @@ package io.kopra.core.transaction;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.proto.QueueMessage;
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.DeliveryReceipt;
 import io.kopra.core.proto.GroupState;

@@ -9,6 +9,7 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.ArrayList;

@@ -6,6 +6,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.GroupStateOrBuilder;
 import io.kopra.core.proto.LastDeletion;

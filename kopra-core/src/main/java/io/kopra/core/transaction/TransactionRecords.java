@@ -9,6 +9,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.TransactionRecord;
 import io.kopra.core.proto.UndoPolicy;

@@ -8,10 +8,10 @@ import io.kopra.api.Mutations;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.InvariantViolationError;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.transaction.RowSpace;
-import io.kopra.core.transaction.StoredMessages;
 import java.io.IOException;
 import java.util.List;
 

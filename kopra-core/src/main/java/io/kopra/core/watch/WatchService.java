@@ -3,14 +3,14 @@ package io.kopra.core.watch;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
-import io.kopra.core.NodeContext;
-import io.kopra.core.NodeSettings;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.read.CurrentReads;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.PendingCall;
@@ -43,7 +43,7 @@ public final class WatchService {
         history = new ChangeHistory(
                 capacity.watchHistoryBytes(), context.runtime().environment().random());
         registry = new WatchRegistry(history, Math.max(MIN_WATCH_LIMIT, capacity.maxCachedGroups() / 2));
-        context.replicas()
+        context.replicaLog()
                 .addCommitListener((replica, entry) -> replica.setHistoryOffset(registry.handleCommit(
                         replica.getGroupId(),
                         context.getClientPosition(replica),

@@ -5,7 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.InvariantViolationError;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.kopra.core.wire;
 
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;

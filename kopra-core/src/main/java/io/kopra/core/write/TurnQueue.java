@@ -1,8 +1,8 @@
 package io.kopra.core.write;
 
 import io.kopra.api.proto.Response;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;

@@ -6,14 +6,14 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.execution.CrashSuspicion;
 import io.kopra.core.execution.JobQueue;
-import io.kopra.core.paxos.ActiveGroups;
+import io.kopra.core.model.Ballots;
 import io.kopra.core.paxos.Elections;
+import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
@@ -21,7 +21,8 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
-import io.kopra.core.replica.Ballots;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
@@ -183,7 +184,7 @@ public final class WritePipeline {
         }
         RowOverlay overlay = prepareOverlay(replica, queue);
         RowView rows = new RowView(
-                context.runtime().environment().storage().acquireSnapshot(), replica.createGroupKey(), overlay);
+                context.runtime().environment().storage().acquireSnapshot(), replica.getGroupKey(), overlay);
         long wallMillis = context.runtime().environment().clock().getWallMillis();
         EvaluationContext start = new EvaluationContext(
                 replica.getLastPosition(),

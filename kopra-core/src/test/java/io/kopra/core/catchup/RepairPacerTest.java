@@ -2,7 +2,7 @@ package io.kopra.core.catchup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.core.NodeSettings;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.runtime.Intervals;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToDoubleFunction;

@@ -13,6 +13,7 @@ import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MemberReport;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package io.kopra.core.paxos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.Ballots;
-import io.kopra.core.runtime.SiteSets;
 import io.kopra.core.wire.Accepted;
 import java.util.Collections;
 import java.util.List;

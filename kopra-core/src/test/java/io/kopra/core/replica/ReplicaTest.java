@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;

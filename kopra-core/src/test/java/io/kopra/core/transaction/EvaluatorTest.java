@@ -30,7 +30,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Writes;
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Call;
 import java.util.Collections;
 import java.util.List;

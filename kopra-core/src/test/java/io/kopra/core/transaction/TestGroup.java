@@ -12,7 +12,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
-import io.kopra.core.NodeSettings;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupState;

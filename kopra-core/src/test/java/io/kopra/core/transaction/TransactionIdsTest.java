@@ -18,7 +18,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.core.NodeSettings;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.Call;
 import java.time.Duration;
 import java.util.ArrayList;

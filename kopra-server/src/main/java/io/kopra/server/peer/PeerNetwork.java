@@ -4,7 +4,6 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.StreamHello;
 import io.kopra.client.transport.FrameType;
-import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
@@ -68,7 +67,7 @@ public final class PeerNetwork implements Network {
      */
     public void acceptConnection(Channel channel, Credential credential, Lane lane, StreamHello hello) {
         credential.requireRole(Role.NODE, "A peer connection");
-        if (hello.getVersion() != Node.FORMAT_VERSION) {
+        if (hello.getVersion() != Network.PROTOCOL_VERSION) {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST, PeerProtocol.describeVersionConflict(hello.getVersion()));
         }

@@ -3,8 +3,8 @@ package io.kopra.server.peer;
 import com.google.common.collect.ImmutableBiMap;
 import io.kopra.api.proto.StreamHello;
 import io.kopra.api.proto.StreamKind;
-import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.Network;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +25,12 @@ public final class PeerProtocol {
     public static String describeVersionConflict(int callerVersion) {
         return ("The calling node uses peer protocol version %d, and the called node version %d. "
                         + "Stop all nodes, and start them with the same release")
-                .formatted(callerVersion, Node.FORMAT_VERSION);
+                .formatted(callerVersion, Network.PROTOCOL_VERSION);
     }
 
     static StreamHello.Builder createHello(Lane lane) {
         return StreamHello.newBuilder()
                 .setKind(Objects.requireNonNull(KINDS.get(lane)))
-                .setVersion(Node.FORMAT_VERSION);
+                .setVersion(Network.PROTOCOL_VERSION);
     }
 }

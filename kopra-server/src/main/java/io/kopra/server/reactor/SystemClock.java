@@ -3,9 +3,9 @@ package io.kopra.server.reactor;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.ThreadClock;
+import io.kopra.core.model.InvariantViolationError;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;

@@ -23,7 +23,7 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.Node;
+import io.kopra.core.node.Node;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import java.util.Objects;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.client.config.ConfigException;
 import io.kopra.client.config.TlsFiles;
-import io.kopra.core.NodeSettings.ReadPolicy;
-import io.kopra.core.NodeSettings.Timing;
+import io.kopra.core.model.NodeSettings.ReadPolicy;
+import io.kopra.core.model.NodeSettings.Timing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

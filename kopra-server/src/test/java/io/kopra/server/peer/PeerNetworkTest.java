@@ -10,7 +10,6 @@ import io.grpc.CallOptions;
 import io.grpc.stub.ClientCalls;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.StreamKind;
-import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
@@ -247,7 +246,7 @@ class PeerNetworkTest {
     @Test
     void refusesAnotherProtocolVersionOrClusterByName() throws Exception {
         assertThat(openStream(99).awaitCloseCause()).contains("peer protocol version 99");
-        TestStream stream = openStream(Node.FORMAT_VERSION);
+        TestStream stream = openStream(Network.PROTOCOL_VERSION);
         stream.sendData(createFrame(1).setClusterId("other").build());
         assertThat(stream.awaitCloseCause()).contains("cluster other, and the receiver to cluster test-cluster");
         assertThat(receiver.frames).isEmpty();
@@ -291,7 +290,7 @@ class PeerNetworkTest {
 
     private static Frame.Builder createFrame(long sequence) {
         return Frame.newBuilder()
-                .setFormatVersion(Node.FORMAT_VERSION)
+                .setFormatVersion(Network.PROTOCOL_VERSION)
                 .setClusterId(StubServer.CLUSTER_ID)
                 .setSyncedSequence(sequence);
     }

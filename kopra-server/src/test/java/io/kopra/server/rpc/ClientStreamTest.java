@@ -14,7 +14,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.StreamKind;
 import io.kopra.client.transport.ClientProtocol;
-import io.kopra.core.Node;
+import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
@@ -70,7 +70,8 @@ class ClientStreamTest {
         List<TestStream> clients = Stream.generate(() -> openStream(StreamKind.STREAM_KIND_CLIENT))
                 .limit(20)
                 .toList();
-        TestStream peer = TestStream.openStream(server, null, StreamKind.STREAM_KIND_PEER_CONTROL, Node.FORMAT_VERSION);
+        TestStream peer =
+                TestStream.openStream(server, null, StreamKind.STREAM_KIND_PEER_CONTROL, Network.PROTOCOL_VERSION);
         AtomicInteger earlierCallCount = new AtomicInteger();
         server.callHandler = (_, _) -> earlierCallCount.addAndGet(server.frames.isEmpty() ? 1 : 0);
         RequestBatch watch = RequestBatch.newBuilder()

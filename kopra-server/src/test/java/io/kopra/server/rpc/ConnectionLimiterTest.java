@@ -26,7 +26,7 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.client.config.Addresses;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
-import io.kopra.core.Node;
+import io.kopra.core.environment.Network;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
@@ -109,7 +109,7 @@ class ConnectionLimiterTest {
                                 server,
                                 tls.getContexts().client(),
                                 StreamKind.STREAM_KIND_PEER_CONTROL,
-                                Node.FORMAT_VERSION)
+                                Network.PROTOCOL_VERSION)
                         .isAccepted())
                 .isTrue();
     }

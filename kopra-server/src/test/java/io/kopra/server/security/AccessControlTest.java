@@ -22,7 +22,7 @@ import io.kopra.api.proto.StreamKind;
 import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
-import io.kopra.core.Node;
+import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Call;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
@@ -215,7 +215,7 @@ class AccessControlTest {
 
     private TestStream openPeerStream(TlsFiles files) {
         return TestStream.openStream(
-                server, files.createClientContext(), StreamKind.STREAM_KIND_PEER_LIVE, Node.FORMAT_VERSION);
+                server, files.createClientContext(), StreamKind.STREAM_KIND_PEER_LIVE, Network.PROTOCOL_VERSION);
     }
 
     private static TestStream openClientStream(StubServer target, SslContext sslContext) {

@@ -3,8 +3,8 @@ package io.kopra.storage.groupstore;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Chars;
 import com.google.protobuf.ByteString;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.InvariantViolationError;
 
 /** The key of a group, with its hash. */
 @SuppressWarnings("ArrayRecordComponent") // Group keys are never compared with equals.

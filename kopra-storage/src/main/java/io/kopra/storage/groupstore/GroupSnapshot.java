@@ -1,11 +1,11 @@
 package io.kopra.storage.groupstore;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.CacheMissException;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.InvariantViolationError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

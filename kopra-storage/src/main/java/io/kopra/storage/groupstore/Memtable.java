@@ -2,7 +2,7 @@ package io.kopra.storage.groupstore;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.InvariantViolationError;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;

@@ -2,7 +2,7 @@ package io.kopra.storage.groupstore;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
-import io.kopra.core.InvariantViolationError;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.wal.WalDirectory;
 import java.io.Closeable;

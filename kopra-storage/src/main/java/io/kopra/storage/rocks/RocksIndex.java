@@ -1,8 +1,8 @@
 package io.kopra.storage.rocks;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.StoreSnapshot.RowVisitor;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.groupstore.GroupStore;
 import io.kopra.storage.groupstore.IndexStore;

@@ -1,8 +1,8 @@
 package io.kopra.storage.wal;
 
 import com.google.protobuf.CodedOutputStream;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.StorageBatch;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskFullException;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Mutations;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Effects;
 import io.kopra.storage.DataDamageException;
 import java.io.IOException;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.CacheMissException;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.TestBatches;

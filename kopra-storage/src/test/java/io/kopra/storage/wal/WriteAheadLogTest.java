@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
-import io.kopra.core.InvariantViolationError;
 import io.kopra.core.environment.StorageBatch;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskFullException;

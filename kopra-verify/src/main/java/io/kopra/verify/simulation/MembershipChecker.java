@@ -7,7 +7,7 @@ import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.verify.simulation.cluster.Machine;
 import io.kopra.verify.simulation.cluster.SimulatedCluster;
 import java.util.List;

@@ -15,7 +15,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
-import io.kopra.core.NodeSettings.Timing;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.verify.simulation.cluster.SimulatedClock;
 import io.kopra.verify.simulation.workload.ActionRegistry;
 import java.time.Duration;

@@ -2,8 +2,10 @@ package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
-import io.kopra.core.NodeContext;
 import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
@@ -12,14 +14,12 @@ import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PulledGroup;
-import io.kopra.core.replica.Ballots;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaCodec;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
-import io.kopra.core.runtime.SiteSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -176,7 +176,7 @@ final class CopyPage {
 
     void applyRecord(GroupRecord record) {
         Group group = Objects.requireNonNull(groups.get(record.getGroupId()));
-        context.replicas().logRecord(group.getReplica(), record.toBuilder());
+        context.replicaLog().logRecord(group.getReplica(), record.toBuilder());
     }
 
     /** Returns the next groups to pull, all from one source, or null if no source has anything that is missing here. */
@@ -273,7 +273,7 @@ final class CopyPage {
                     && SiteSets.countSites(heldSites) < context.topology().getSiteCount()) {
                 // Peers compare only batches with records against a restarted disk, and their cursors will name this
                 // one.
-                context.replicas().logRecord(replica, GroupRecord.newBuilder());
+                context.replicaLog().logRecord(replica, GroupRecord.newBuilder());
                 changeLog.addCopiedGroup(replica, heldSites);
             }
         }
@@ -281,29 +281,28 @@ final class CopyPage {
     }
 
     private void completeReplica(Group group, Replica replica) {
-        ReplicaCache replicas = context.replicas();
+        ReplicaLog log = context.replicaLog();
         for (GroupHeader header : group.headers) {
-            replicas.logPromiseIfHigher(replica, ReplicaCodec.getPromisedBallot(header));
+            log.logPromiseIfHigher(replica, ReplicaCodec.getPromisedBallot(header));
         }
         // This process led the group before it lost the shard, or a run that the disk has lost did under the same or a
         // later incarnation. Either may have proposed entries that no source holds.
         if (replica.getAcceptedBallot().getMemberId() == context.topology().getMemberId()
                 && replica.getAcceptedBallot().getIncarnation() >= context.incarnation()) {
-            replicas.logPromiseIfHigher(
+            log.logPromiseIfHigher(
                     replica, context.createBallot(replica.getAcceptedBallot().getRound() + 1, 0));
         }
         if (group.getStablePosition() > replica.getStablePosition()) {
-            replicas.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
+            log.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
         }
         // A group that lacks rows and is not lost gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {
             context.countEvent(EventCounts.Event.EMPTIED_GROUPS);
             GroupState.Builder state =
                     replica.getState().toBuilder().clearOutboxMessageCount().clearDeadLetterCount();
-            replicas.logRecord(
-                    replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));
+            log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));
         } else if (replica.hasRows() && replica.getCommitPosition() > 0 && !mustHoldRows(group)) {
-            replicas.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }
 

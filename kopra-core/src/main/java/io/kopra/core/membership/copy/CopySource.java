@@ -3,12 +3,11 @@ package io.kopra.core.membership.copy;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
-import io.kopra.core.membership.Membership;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
@@ -21,11 +20,11 @@ import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaImage;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -62,7 +61,7 @@ public final class CopySource {
     }
 
     private final NodeContext context;
-    private final Membership.Sender sender;
+    private final MembershipSender sender;
     private final long maxLeaseNanos;
     private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
     private final HeaderCheckpoints checkpoints;
@@ -72,7 +71,7 @@ public final class CopySource {
 
     public CopySource(
             NodeContext context,
-            Membership.Sender sender,
+            MembershipSender sender,
             long maxLeaseNanos,
             Supplier<ResyncSummary.Builder> summaryFactory) {
         this.context = context;
@@ -125,7 +124,7 @@ public final class CopySource {
                 Replica cached = context.replicas().findReplica(listed.getGroupId());
                 if (cached != null) {
                     listed.setHeader(ReplicaCodec.createHeader(cached, 0));
-                    isDurable &= context.replicas().isDurable(cached);
+                    isDurable &= context.replicaLog().isDurable(cached);
                 }
             }
             CopyReply.Builder reply = createReply(request)

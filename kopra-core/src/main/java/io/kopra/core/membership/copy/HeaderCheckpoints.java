@@ -1,7 +1,7 @@
 package io.kopra.core.membership.copy;
 
-import io.kopra.core.NodeContext;
 import io.kopra.core.proto.ResyncScope;
+import io.kopra.core.replica.NodeContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,15 +1,14 @@
 package io.kopra.core.membership.copy;
 
 import io.kopra.api.proto.Shard;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.membership.Membership;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ResyncBaseline;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
+import io.kopra.core.replica.NodeContext;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +26,7 @@ public final class Resync {
     private record Summary(BitSet shards, long shardMapVersion, boolean isDiskVerified) {}
 
     private final NodeContext context;
-    private final Membership.Sender sender;
+    private final MembershipSender sender;
     private final ShardCopier copier;
     private final ResyncBaseline baseline;
     private final BitSet baselineShards;
@@ -40,7 +39,7 @@ public final class Resync {
     /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
     public Resync(
             NodeContext context,
-            Membership.Sender sender,
+            MembershipSender sender,
             ShardCopier copier,
             NodeRecord nodeRecord,
             IntPredicate isExempt) {

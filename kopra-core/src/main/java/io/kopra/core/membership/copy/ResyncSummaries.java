@@ -1,17 +1,16 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.NodeContext;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
-import io.kopra.core.membership.Membership;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,14 +34,14 @@ final class ResyncSummaries {
     }
 
     private final NodeContext context;
-    private final Membership.Sender sender;
+    private final MembershipSender sender;
     private final HeaderCheckpoints checkpoints;
     private final Supplier<ResyncSummary.Builder> summaryFactory;
     private final Map<Integer, HeaderScan> scansByMemberId = new HashMap<>();
 
     ResyncSummaries(
             NodeContext context,
-            Membership.Sender sender,
+            MembershipSender sender,
             HeaderCheckpoints checkpoints,
             Supplier<ResyncSummary.Builder> summaryFactory) {
         this.context = context;

@@ -1,13 +1,13 @@
 package io.kopra.core.membership.copy;
 
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeContext;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.replica.ChangeListKind;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
@@ -89,7 +89,7 @@ public final class ShardCleaner {
     /** Called once per tick. */
     public void dropReleasedShards() {
         if (!releasedShards.isEmpty()) {
-            BitSet droppedShards = context.replicas().dropIdleShards(releasedShards);
+            BitSet droppedShards = context.replicaLog().dropIdleShards(releasedShards);
             releasedShards.andNot(droppedShards);
             occupiedShards.andNot(droppedShards);
             context.runtime().events().countEvents(EventCounts.Event.DROPPED_SHARDS, droppedShards.cardinality());

@@ -1,18 +1,17 @@
 package io.kopra.core.membership.copy;
 
 import io.kopra.api.proto.Member;
-import io.kopra.core.NodeContext;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.ConfirmedCountdown;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.membership.Membership;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
 import java.util.ArrayDeque;
@@ -44,7 +43,7 @@ public final class ShardCopier {
 
     private final NodeContext context;
     private final ClusterClocks clocks;
-    private final Membership.Sender sender;
+    private final MembershipSender sender;
     private final ChangeLog changeLog;
     private final ArrayDeque<ShardCopy> waitingCopies = new ArrayDeque<>();
     private final Map<Integer, ShardCopy> copies = new TreeMap<>();
@@ -59,7 +58,7 @@ public final class ShardCopier {
     public ShardCopier(
             NodeContext context,
             ClusterClocks clocks,
-            Membership.Sender sender,
+            MembershipSender sender,
             ChangeLog changeLog,
             Map<Integer, Long> recoveredJoinEpochs) {
         this.context = context;

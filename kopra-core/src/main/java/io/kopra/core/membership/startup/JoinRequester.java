@@ -2,9 +2,9 @@ package io.kopra.core.membership.startup;
 
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.NodeSettings;
-import io.kopra.core.membership.DirectSender;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.cluster.DirectSender;
+import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;

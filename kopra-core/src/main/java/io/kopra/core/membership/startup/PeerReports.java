@@ -1,7 +1,7 @@
 package io.kopra.core.membership.startup;
 
 import io.kopra.api.proto.Shard;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ProgressReport;
 import java.util.HashSet;

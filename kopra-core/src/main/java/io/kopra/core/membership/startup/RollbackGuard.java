@@ -1,15 +1,15 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.NodeContext;
+import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.membership.DirectSender;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
+import io.kopra.core.replica.NodeContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;

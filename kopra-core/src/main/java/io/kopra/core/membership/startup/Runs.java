@@ -3,7 +3,7 @@ package io.kopra.core.membership.startup;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DiskProof;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.Run;

@@ -4,7 +4,7 @@ import static io.kopra.verify.simulation.cluster.Violation.requireTrue;
 import static java.util.Objects.requireNonNull;
 
 import io.kopra.api.proto.Shard;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;

@@ -1,7 +1,7 @@
 package io.kopra.verify.simulation.check;
 
 import io.kopra.api.proto.Shard;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.NodeMessage;

@@ -2,13 +2,13 @@ package io.kopra.verify.simulation.check;
 
 import static io.kopra.verify.simulation.cluster.Violation.requireTrue;
 
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.MetadataWrite;
 import io.kopra.core.proto.TermRange;
 import io.kopra.core.proto.TermTable;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

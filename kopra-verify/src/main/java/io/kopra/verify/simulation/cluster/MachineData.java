@@ -3,7 +3,7 @@ package io.kopra.verify.simulation.cluster;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package io.kopra.verify.simulation.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

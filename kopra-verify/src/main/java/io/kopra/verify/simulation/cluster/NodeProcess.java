@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.kopra.api.proto.NodeStatus;
-import io.kopra.core.InvariantViolationError;
-import io.kopra.core.Node;
-import io.kopra.core.NodeSettings;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Workers;
+import io.kopra.core.model.InvariantViolationError;
+import io.kopra.core.model.NodeSettings;
+import io.kopra.core.node.Node;
 import io.kopra.storage.DataDamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -9,7 +9,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

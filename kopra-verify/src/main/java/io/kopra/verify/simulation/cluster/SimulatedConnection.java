@@ -1,7 +1,7 @@
 package io.kopra.verify.simulation.cluster;
 
-import io.kopra.core.Node;
 import io.kopra.core.clock.SenderClock;
+import io.kopra.core.node.Node;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.runtime.Intervals;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.kopra.verify.simulation.fault;
 
-import io.kopra.core.NodeSettings.Timing;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;

@@ -4,7 +4,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.verify.simulation.cluster.ClusterSettings;
 import io.kopra.verify.simulation.cluster.LinkRule;
 import io.kopra.verify.simulation.cluster.Machine;

@@ -1,4 +1,4 @@
-package io.kopra.core;
+package io.kopra.core.node;
 
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
@@ -17,9 +17,11 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Environment;
-import io.kopra.core.membership.ShardRecords;
+import io.kopra.core.environment.Network;
 import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.StartupCheck;
+import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
@@ -41,8 +43,6 @@ import org.jspecify.annotations.Nullable;
  * #finishIteration}.
  */
 public final class Node {
-    /** The version of the peer protocol. */
-    public static final int FORMAT_VERSION = 2;
 
     private final NodeRuntime runtime;
     private final Evaluator evaluator;
@@ -138,7 +138,7 @@ public final class Node {
     }
 
     public void receiveFrame(Frame frame) {
-        if (frame.getFormatVersion() != FORMAT_VERSION) {
+        if (frame.getFormatVersion() != Network.PROTOCOL_VERSION) {
             return;
         }
         if (running != null) {

@@ -1,4 +1,4 @@
-package io.kopra.core;
+package io.kopra.core.node;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
@@ -10,10 +10,11 @@ import io.kopra.api.proto.ShardRange;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.transaction.StoredMessages;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;

@@ -1,17 +1,17 @@
-package io.kopra.core.write;
+package io.kopra.core.paxos;
 
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.SetPlacement;
-import io.kopra.core.NodeContext;
-import io.kopra.core.NodeSettings;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.runtime.SiteSets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -50,7 +50,7 @@ public final class PlacementPolicy {
     }
 
     /** Returns the placement for the next entry of a group that this node leads. */
-    Placement choosePlacement(Replica replica, VoterSet voters) {
+    public Placement choosePlacement(Replica replica, VoterSet voters) {
         Placement current = replica.getLatestPlacement();
         if (!Placements.isAssigned(current)) {
             return createPlacement(replica, voters, context.getSite(), chooseFullSites(voters, context.getSite()));
@@ -77,7 +77,7 @@ public final class PlacementPolicy {
      *
      * @throws KopraException if it names an unknown or witness-only site, or too few
      */
-    Placement resolvePlacement(Replica replica, VoterSet voters, SetPlacement request) {
+    public Placement resolvePlacement(Replica replica, VoterSet voters, SetPlacement request) {
         int homeSite = findStorageSite(request.getHomeSite());
         int fullSites = request.getFullSitesCount() == 0 ? chooseFullSites(voters, homeSite) : 0;
         for (String name : request.getFullSitesList()) {

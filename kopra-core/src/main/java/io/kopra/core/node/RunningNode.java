@@ -1,4 +1,4 @@
-package io.kopra.core;
+package io.kopra.core.node;
 
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
@@ -10,6 +10,7 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
+import io.kopra.core.environment.Network;
 import io.kopra.core.membership.Membership;
 import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.startup.RollbackGuard;
@@ -22,9 +23,11 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.Route;
 import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
@@ -72,7 +75,9 @@ final class RunningNode implements Membership.Host {
                 runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
         ReplicaCache replicas = new ReplicaCache(runtime, topology, batches, recovered);
         ShardTerms terms = new ShardTerms(topology, batches, recovered.terms());
-        context = new NodeContext(runtime, topology, detector, messenger, batches, replicas, terms, incarnation);
+        ReplicaLog replicaLog = new ReplicaLog(runtime, topology, batches, replicas, recovered);
+        context = new NodeContext(
+                runtime, topology, detector, messenger, batches, replicas, replicaLog, terms, incarnation);
         clocks = new ClusterClocks(runtime, topology, messenger, incarnation);
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
         // The first incarnation of a member has granted nothing, unless its disk has lost an earlier one.
@@ -189,7 +194,7 @@ final class RunningNode implements Membership.Host {
 
     private Frame.Builder createFrame() {
         return Frame.newBuilder()
-                .setFormatVersion(Node.FORMAT_VERSION)
+                .setFormatVersion(Network.PROTOCOL_VERSION)
                 .setClusterId(getShardMap().getClusterId())
                 .setSenderMemberId(topology.getMemberId())
                 .setSenderIncarnation(context.incarnation())

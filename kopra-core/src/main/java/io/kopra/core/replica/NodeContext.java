@@ -1,22 +1,18 @@
-package io.kopra.core;
+package io.kopra.core.replica;
 
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.GroupMessage;
-import io.kopra.core.replica.Ballots;
-import io.kopra.core.replica.BatchWriter;
-import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.ReplicaCache;
-import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
-import io.kopra.core.runtime.SiteSets;
-import io.kopra.core.transaction.ClientPositions;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.Objects;
@@ -30,6 +26,7 @@ public record NodeContext(
         Messenger messenger,
         BatchWriter batches,
         ReplicaCache replicas,
+        ReplicaLog replicaLog,
         ShardTerms terms,
         int incarnation) {
     public int getSite() {

@@ -1,4 +1,4 @@
-package io.kopra.core;
+package io.kopra.core.node;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.DescribeReplicaRequest;
@@ -8,12 +8,13 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowView;
-import io.kopra.core.transaction.ClientPositions;
 import io.kopra.core.transaction.RowSpace;
 import java.util.ArrayList;
 import java.util.List;

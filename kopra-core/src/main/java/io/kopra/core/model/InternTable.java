@@ -1,4 +1,4 @@
-package io.kopra.core.replica;
+package io.kopra.core.model;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
 

@@ -1,4 +1,4 @@
-package io.kopra.core.replica;
+package io.kopra.core.model;
 
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Mark;
@@ -9,13 +9,13 @@ public final class Ballots {
     public static final Ballot NONE = Ballot.getDefaultInstance();
 
     /** The terms of an origin belong to the sites in turn, from the origin on. No cluster has more sites than this. */
-    static final int TERM_ROTATION = 8;
+    public static final int TERM_ROTATION = 8;
 
     private static final InternTable<Ballot> SHARED = new InternTable<>();
 
     private Ballots() {}
 
-    static Ballot internBallot(Ballot ballot) {
+    public static Ballot internBallot(Ballot ballot) {
         return SHARED.internValue(
                 ballot,
                 ((ballot.getRound() * 31 + ballot.getTerm()) * 31 + ballot.getIncarnation()) * 1021
@@ -28,7 +28,7 @@ public final class Ballots {
     }
 
     /** Returns the site to which {@code term} of {@code originSite} belongs. */
-    static int getTermSite(int originSite, int term) {
+    public static int getTermSite(int originSite, int term) {
         return (originSite + term) % TERM_ROTATION;
     }
 

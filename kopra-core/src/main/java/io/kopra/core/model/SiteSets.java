@@ -1,4 +1,4 @@
-package io.kopra.core.runtime;
+package io.kopra.core.model;
 
 /** Sets of sites, as bit masks by site index. */
 public final class SiteSets {

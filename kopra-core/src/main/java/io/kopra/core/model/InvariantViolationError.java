@@ -1,4 +1,4 @@
-package io.kopra.core;
+package io.kopra.core.model;
 
 /** A state that the protocol must never reach. It stops the process, because continuing could corrupt data. */
 public final class InvariantViolationError extends Error {

@@ -1,7 +1,6 @@
-package io.kopra.core.replica;
+package io.kopra.core.model;
 
 import io.kopra.core.proto.Placement;
-import io.kopra.core.runtime.SiteSets;
 
 /** Questions about a group's placement. */
 public final class Placements {
@@ -12,7 +11,7 @@ public final class Placements {
 
     private Placements() {}
 
-    static Placement internPlacement(Placement placement) {
+    public static Placement internPlacement(Placement placement) {
         return SHARED.internValue(
                 placement,
                 (placement.getHomeSite() * 256 + placement.getFullSites()) * 256 + placement.getReaderSites());

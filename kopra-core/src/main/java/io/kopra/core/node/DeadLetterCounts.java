@@ -1,10 +1,11 @@
-package io.kopra.core;
+package io.kopra.core.node;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.kopra.core.transaction;
+package io.kopra.core.model;
 
 import io.kopra.api.Positions;
 import io.kopra.api.proto.ShardMap;

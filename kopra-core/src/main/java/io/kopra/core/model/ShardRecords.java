@@ -1,4 +1,4 @@
-package io.kopra.core.membership;
+package io.kopra.core.model;
 
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Join;
@@ -6,7 +6,6 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.NodeRecord;
-import io.kopra.core.runtime.SiteSets;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,7 @@ public final class ShardRecords {
     public static final int NO_MEMBER = 0;
 
     /** The group whose one row is the committed shard map. */
-    static final String SYSTEM_GROUP_ID = Shards.SYSTEM_GROUP_PREFIX + "shard-map";
+    public static final String SYSTEM_GROUP_ID = Shards.SYSTEM_GROUP_PREFIX + "shard-map";
 
     private ShardRecords() {}
 
@@ -32,7 +31,7 @@ public final class ShardRecords {
         return shardMap.getShards(computeSystemShard(shardMap));
     }
 
-    static int computeSystemShard(ShardMap shardMap) {
+    public static int computeSystemShard(ShardMap shardMap) {
         return Shards.computeShard(SYSTEM_GROUP_ID, shardMap.getShardsCount());
     }
 

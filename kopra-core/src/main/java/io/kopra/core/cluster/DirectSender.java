@@ -1,9 +1,10 @@
-package io.kopra.core.membership;
+package io.kopra.core.cluster;
 
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.Node;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.Network;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
@@ -46,13 +47,13 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
                 addHandshake(frame, Handshake.newBuilder().setProgressReport(report)));
     }
 
-    void sendShardMap(String address, ShardMap shardMap) {
+    public void sendShardMap(String address, ShardMap shardMap) {
         sendFrame(address, createFrame(shardMap).setShardMap(shardMap));
     }
 
     private Frame.Builder createFrame(ShardMap shardMap) {
         return Frame.newBuilder()
-                .setFormatVersion(Node.FORMAT_VERSION)
+                .setFormatVersion(Network.PROTOCOL_VERSION)
                 .setClusterId(shardMap.getClusterId())
                 .setSenderMemberId(memberId)
                 .setSenderAddress(runtime.settings().address())

@@ -1,4 +1,4 @@
-package io.kopra.core;
+package io.kopra.core.model;
 
 import java.time.Duration;
 

@@ -1,4 +1,4 @@
-package io.kopra.core;
+package io.kopra.core.node;
 
 import io.kopra.api.proto.Response;
 import io.kopra.core.catchup.BackgroundRepair;
@@ -19,6 +19,7 @@ import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.paxos.Learner;
+import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Call;
@@ -28,13 +29,13 @@ import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.read.ReadService;
 import io.kopra.core.read.ReaderPromotion;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.WorkKind;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
-import io.kopra.core.routing.Router;
 import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.scrub.UploadCollector;
 import io.kopra.core.transaction.Evaluator;
@@ -46,7 +47,6 @@ import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.Settled;
-import io.kopra.core.write.PlacementPolicy;
 import io.kopra.core.write.WritePipeline;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -189,7 +189,7 @@ final class Roles {
         switch (message.getKindCase()) {
             case PREPARE -> acceptor.handlePrepare(replica, message.getPrepare());
             case PROMISE -> elections.handlePromise(replica, site, message.getPromise());
-            case REJECTED -> context.replicas().logPromiseIfHigher(replica, message.getRejected());
+            case REJECTED -> context.replicaLog().logPromiseIfHigher(replica, message.getRejected());
             case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site, message.getAppliedQuery());
             case FETCH -> repairer.handleFetch(replica, site, message.getFetch());
             case LEARN -> learner.handleLearn(replica, site, message.getLearn());

@@ -1,10 +1,9 @@
-package io.kopra.core.transaction;
+package io.kopra.core.model;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import io.kopra.core.InvariantViolationError;
 
 /** Decodes Protobuf messages that a node wrote itself, and that checksums have protected since. */
 public final class StoredMessages {

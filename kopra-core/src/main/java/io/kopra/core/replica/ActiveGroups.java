@@ -1,6 +1,5 @@
-package io.kopra.core.paxos;
+package io.kopra.core.replica;
 
-import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.IndexedSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActiveGroups<S> {
     /** One role's state, in the replica's short list of them. */
-    public static final class Slot extends IndexedSet.Element {
+    static final class Slot extends IndexedSet.Element {
         final ActiveGroups<?> role;
         final Replica replica;
         Object state;

@@ -1,16 +1,20 @@
-package io.kopra.core.routing;
+package io.kopra.core.node;
 
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
-import io.kopra.core.NodeContext;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.Placements;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.read.ReadService;
-import io.kopra.core.replica.Placements;
+import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.routing.CallTable;
+import io.kopra.core.routing.Forwarder;
+import io.kopra.core.routing.LoadSampler;
+import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.WritePipeline;

@@ -1,0 +1,145 @@
+package io.kopra.core.replica;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.RecordCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Changes the durable state of replicas: applies each record, and appends it and its effects to the open batch. */
+public final class ReplicaLog {
+    /** Learns of each committed entry as it is applied, in order. It must not change the replica's durable state. */
+    public interface CommitListener {
+        void handleCommit(Replica replica, Entry entry);
+    }
+
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final BatchWriter batches;
+    private final ReplicaCache cache;
+    private final List<CommitListener> commitListeners = new ArrayList<>();
+    private final Replica.Effector effector = new LiveEffector();
+    private final long[] behindCounts;
+
+    public ReplicaLog(
+            NodeRuntime runtime, Topology topology, BatchWriter batches, ReplicaCache cache, RecoveredState recovered) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.batches = batches;
+        this.cache = cache;
+        behindCounts = new long[topology.getShardMap().getShardsCount()];
+        recovered.behindCounts().forEach((shard, count) -> behindCounts[shard] = count);
+    }
+
+    /** Deletes the replicas of those of {@code shards} in which no group is in use, and returns these shards. */
+    public BitSet dropIdleShards(BitSet shards) {
+        BitSet idleShards = cache.removeIdleShards(shards);
+        idleShards.stream().forEach(shard -> {
+            behindCounts[shard] = 0;
+            batches.saveDroppedShard(shard);
+        });
+        return idleShards;
+    }
+
+    public void addCommitListener(CommitListener listener) {
+        commitListeners.add(listener);
+    }
+
+    /** Returns the number of groups in this node's shards, cached or not, that are {@link WorkKind#BEHIND}. */
+    public long getBehindCount() {
+        return IntStream.range(0, behindCounts.length)
+                .mapToLong(shard -> topology.findVoters(shard) == null ? 0 : behindCounts[shard])
+                .sum();
+    }
+
+    /** Applies {@code record} to the replica, and appends it to the open batch. */
+    public void logRecord(Replica replica, GroupRecord.Builder record) {
+        GroupRecord built = record.setGroupId(replica.getGroupId()).build();
+        int previousKinds = replica.getWorkKinds();
+        replica.applyRecord(built, effector);
+        RecordCodec.writeRecord(batches.startRecord(), built);
+        finishRecord(replica, previousKinds);
+    }
+
+    /** Like {@link #logRecord}, for a vote that replaces the log from {@code firstPosition} on. */
+    public void logAccept(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries) {
+        int previousKinds = replica.getWorkKinds();
+        replica.applyAccept(ballot, firstPosition, entries);
+        RecordCodec.writeAccept(batches.startRecord(), replica.getGroupId(), ballot, firstPosition, entries);
+        finishRecord(replica, previousKinds);
+    }
+
+    /** Like {@link #logRecord}, for the commit and stable positions. */
+    public void logProgress(Replica replica, long commitPosition, long stablePosition) {
+        int previousKinds = replica.getWorkKinds();
+        replica.applyProgress(commitPosition, stablePosition, effector);
+        RecordCodec.writeProgress(batches.startRecord(), replica.getGroupId(), commitPosition, stablePosition);
+        finishRecord(replica, previousKinds);
+    }
+
+    private void finishRecord(Replica replica, int previousKinds) {
+        if (WorkKind.BEHIND.isIn(previousKinds ^ replica.getWorkKinds())) {
+            behindCounts[replica.getShard()] += WorkKind.BEHIND.isIn(previousKinds) ? -1 : 1;
+        }
+        cache.markDirty(replica);
+    }
+
+    /** Marks the replica if it cannot account for {@code accept}. */
+    public void logMarkIfBehind(Replica replica, Mark accept) {
+        Mark mark = replica.getMark();
+        if (!replica.accountsFor(accept.getBallot(), accept.getPosition())
+                && (mark == null || !Ballots.selectHigherMark(mark, accept).equals(mark))) {
+            runtime.events().countEvents(EventCounts.Event.MARKED_GROUPS, mark == null ? 1 : 0);
+            logRecord(replica, GroupRecord.newBuilder().setMark(accept));
+        }
+    }
+
+    /** Raises the replica's promise to {@code ballot} if it is lower. */
+    public void logPromiseIfHigher(Replica replica, Ballot ballot) {
+        if (Ballots.isHigher(ballot, replica.getPromisedBallot())) {
+            logRecord(replica, GroupRecord.newBuilder().setPromisedBallot(ballot));
+        }
+    }
+
+    /** Returns whether every change to the replica is in the synced WAL. */
+    public boolean isDurable(Replica replica) {
+        return replica.lastSequence <= batches.getSyncedSequence();
+    }
+
+    private final class LiveEffector implements Replica.Effector {
+        @Override
+        public void applyEffects(Replica replica, ByteString effects) {
+            batches.addWrite(new StoreWrite.ApplyEffects(replica.getGroupKey(), effects));
+            if (replica.unwrittenEffects == null) {
+                replica.unwrittenEffects = new ArrayDeque<>(1);
+            }
+            ArrayDeque<ByteString> unwritten = replica.unwrittenEffects;
+            unwritten.add(effects);
+            replica.appliedEffectsCount++;
+            batches.runAfterWrite(() -> {
+                unwritten.removeFirst();
+                if (unwritten.isEmpty()) {
+                    replica.unwrittenEffects = null;
+                }
+            });
+        }
+
+        @Override
+        public void handleCommit(Replica replica, Entry entry) {
+            for (CommitListener listener : commitListeners) {
+                listener.handleCommit(replica, entry);
+            }
+        }
+    }
+}

@@ -10,42 +10,24 @@ import io.kopra.cli.cluster.LocalCluster;
 import io.kopra.cli.cluster.OwnedCluster;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** With three sites, a second exit would stop the cluster. */
 class FatalProcedureTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final String NAME = "halt";
+    private static final String NAME = ProcedureJars.PROCEDURE_NAME;
     private static final Key COUNT_KEY = Key.fromText("count");
 
     /** Reflection evades the node's replacement of calls that exit. */
-    private static final String SOURCE = """
-            import com.google.protobuf.ByteString;
-            import io.kopra.api.*;
-
-            public class Halt implements Procedure {
-                public String getName() {
-                    return "halt";
-                }
-
-                public ByteString execute(Transaction transaction, ByteString argument) {
-                    try {
-                        if (!argument.isEmpty()) {
-                            Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 9);
-                        }
-                    } catch (ReflectiveOperationException e) {
-                        throw new IllegalStateException(e);
-                    }
-                    return Counters.encodeCounter(transaction.addLong(Key.fromText("count"), 1));
-                }
+    private static final String BODY = """
+            if (!argument.isEmpty()) {
+                Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 9);
             }
+            transaction.addLong(Key.fromText("count"), 1);
             """;
 
     @Test
@@ -53,7 +35,7 @@ class FatalProcedureTest {
         ClusterOptions options = new ClusterOptions();
         options.siteCount = 3;
         options.nodeMemoryMib = 1024;
-        options.procedureJars = List.of(writeJar(directory));
+        options.procedureJars = List.of(ProcedureJars.compileJar(directory, BODY));
         try (OwnedCluster owner = OwnedCluster.startCluster(directory.resolve("cluster"), options);
                 KopraClient client = new KopraClient(owner.getCluster().loadClientConfig("a"))) {
             client.runTransaction("sender", TIMEOUT, transaction -> {
@@ -82,21 +64,5 @@ class FatalProcedureTest {
     private static long readCount(KopraClient client) {
         return Counters.decodeCounter(client.getValue("receiver", COUNT_KEY, ReadMode.CURRENT, TIMEOUT)
                 .value());
-    }
-
-    private static Path writeJar(Path directory) throws IOException {
-        Path content = directory.resolve("content");
-        Path services = Files.createDirectories(content.resolve("META-INF/services"));
-        Files.writeString(services.resolve("io.kopra.api.Procedure"), "Halt");
-        Path source = Files.writeString(content.resolve("Halt.java"), SOURCE);
-        Path jar = directory.resolve("halt.jar");
-        runTool("javac", "-cp", System.getProperty("java.class.path"), source.toString());
-        runTool("jar", "cf", jar.toString(), "-C", content.toString(), ".");
-        return jar;
-    }
-
-    private static void runTool(String name, String... arguments) {
-        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-                .isZero();
     }
 }

@@ -10,8 +10,10 @@ import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
@@ -48,7 +50,13 @@ class LargeReadsTest {
         ClusterOptions options = new ClusterOptions();
         options.siteCount = 1;
         options.nodeMemoryMib = 1024;
-        owner = OwnedCluster.startCluster(directory, options);
+        options.procedureJars = List.of(ProcedureJars.compileJar(directory, """
+                if (!argument.isEmpty()) {
+                    throw new ProcedureRefusedException(argument.toStringUtf8(), "refused");
+                }
+                transaction.getValues(java.util.Collections.nCopies(500, Key.fromElements(0)));
+                """));
+        owner = OwnedCluster.startCluster(directory.resolve("cluster"), options);
         client = new KopraClient(owner.getCluster().loadClientConfig("a"));
     }
 
@@ -88,6 +96,26 @@ class LargeReadsTest {
                 .build();
         assertThatThrownBy(() -> client.executeRead("scans", manyScans, TIMEOUT))
                 .hasMessageContainingAll("LIMIT_EXCEEDED", "limit of " + Limits.MAX_READ_MEMORY_BYTES);
+    }
+
+    @Test
+    void refusesConcurrentProceduresThatReadTooMuch() {
+        List<String> groupIds =
+                IntStream.range(0, 16).mapToObj(index -> "procedures" + index).toList();
+        Writes put = Writes.newBuilder()
+                .addMutations(Mutations.createPut(Key.fromElements(0).bytes(), VALUE))
+                .build();
+        groupIds.forEach(groupId -> client.commitWrites(groupId, put, TIMEOUT).requireCommitted());
+
+        assertThat(groupIds.stream()
+                        .map(groupId -> callRefusedProcedure(groupId, ""))
+                        .toList())
+                .map(CompletableFuture::join)
+                .allSatisfy(error -> assertThat(error.getMessage())
+                        .contains("LIMIT_EXCEEDED", "limit of " + Limits.MAX_READ_MEMORY_BYTES));
+        assertThat(callRefusedProcedure(groupIds.getFirst(), "OWN_CODE").join())
+                .returns(ErrorCode.CONDITION_FAILED, RequestError::getCode)
+                .returns("OWN_CODE", RequestError::getRefusalCode);
     }
 
     @Test
@@ -146,5 +174,11 @@ class LargeReadsTest {
                 .map(response -> response.handle((_, _) -> true))
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    private static CompletableFuture<RequestError> callRefusedProcedure(String groupId, String argument) {
+        return client.getAsyncClient()
+                .callProcedure(groupId, ProcedureJars.PROCEDURE_NAME, ByteString.copyFromUtf8(argument), TIMEOUT)
+                .thenApply(outcome -> ((CommitOutcome.Refused) outcome).error());
     }
 }

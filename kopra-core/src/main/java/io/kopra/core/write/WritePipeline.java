@@ -11,6 +11,7 @@ import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.execution.CrashSuspicion;
 import io.kopra.core.execution.JobQueue;
+import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.PlacementPolicy;
@@ -59,7 +60,7 @@ public final class WritePipeline {
     private final Evaluator evaluator;
     private final OutboxDispatcher outboxes;
     private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
-    private final JobQueue largeWrites;
+    private final LargeWrites largeWrites;
     private final CrashSuspicion crashSuspicion;
     private final LoadSampler conflictSampler = new LoadSampler();
 
@@ -78,7 +79,11 @@ public final class WritePipeline {
         this.policy = policy;
         this.evaluator = evaluator;
         this.outboxes = outboxes;
-        largeWrites = JobQueue.createForLargeJobs("large writes", context.runtime());
+        largeWrites = new LargeWrites(
+                JobQueue.createForLargeJobs("large writes", context.runtime()),
+                context.runtime().timers(),
+                context.runtime().events(),
+                context.runtime().environment().clock());
         crashSuspicion = new CrashSuspicion(
                 context.topology(), context.runtime().environment().clock(), context.incarnation() > 1);
     }
@@ -169,7 +174,9 @@ public final class WritePipeline {
         if (maxBytes <= 0) {
             return;
         }
-        JobQueue.Permit permit = queue.grantedPermit == null ? largeWrites.createPermit() : queue.grantedPermit;
+        JobQueue.Permit permit = queue.grantedPermit == null
+                ? largeWrites.createPermit(queue.waitingCalls.element().getCall())
+                : queue.grantedPermit;
         if (queue.needsLargePermit(queue.waitingCalls.element()) && !permit.tryAcquire()) {
             awaitPermit(replica, queue, permit);
             return;
@@ -222,7 +229,7 @@ public final class WritePipeline {
     private void submitJob(Replica replica, EvaluationJob job) {
         Consumer<EvaluationJob> onFinished = _ -> {
             job.isFinished = true;
-            job.releasePermit();
+            largeWrites.finishJob(job.getInputs().getFirst().call().getCall(), job::releasePermit);
             if (replica.isPinned()) {
                 context.replicas().markChanged(replica);
             }
@@ -249,7 +256,8 @@ public final class WritePipeline {
             PendingCall call = queue.waitingCalls.element();
             CommitRequest commit = call.getRequest().getCommit();
             boolean setsPlacement = commit.hasSetPlacement() || call.getCall().hasPlacementRefresh();
-            if ((setsPlacement && !inputs.isEmpty()) || (!hasLargePermit && queue.needsLargePermit(call))) {
+            if (((setsPlacement || LargeWrites.isBulkWrite(call.getCall())) && !inputs.isEmpty())
+                    || (!hasLargePermit && queue.needsLargePermit(call))) {
                 break;
             }
             queue.waitingCalls.remove();
@@ -402,6 +410,7 @@ public final class WritePipeline {
     public void retryWrites() {
         conflictSampler.rotateWindowIfDue(context.getNowNanos());
         crashSuspicion.observePeers();
+        largeWrites.updateWriteRate();
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
         queues.visitStates((replica, queue) -> {
             EvaluationJob job = queue.job;

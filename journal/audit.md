@@ -34,13 +34,13 @@ required every voter to reach the last position, which a witness no longer does.
 resolved log, no mark and the same full sites, and the full replicas the last position. The simulator's convergence check and
 one watch scenario were replaced for the same reason. Each replacement was reviewed by a model that had not written it.
 
-A second auditor ran the seven seeds again at 8899ddb, for 4 minutes each: 506,560 operations, 376 faults, no violation. The
+A second model ran the seven seeds again at 8899ddb, for 4 minutes each: 506,560 operations, 376 faults, no violation. The
 first runs' shapes were not recorded, so it assumed five sites for 102 to 104 and 300, and three for 202 to 204; 203 and 300
 had two nodes per site.
 
 ## Second review of the test changes
 
-By the second auditor, a model that wrote neither the product nor these changes.
+By that second model, which wrote neither the product nor these changes.
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
@@ -170,7 +170,7 @@ The other limits excuse no wrong result that the design could prevent: a hypervi
 reachable peer has seen, and a lost majority are the assumptions of the design. A backup that is restored into another cluster
 can still lose a message that was delivered while it was taken; preventing that needs a cut across groups, which was not built.
 
-`duplicates` lists 263 pairs. 260 are alike in shape only, and the first 25 are option declarations, `.proto` messages and
+A search for duplicated code lists 263 pairs. 260 are alike in shape only, and the first 25 are option declarations, `.proto` messages and
 constructors. A search for methods and fields that only their declaration names found public API, JSON properties and test hooks.
 
 ### Test changes that lacked a review
@@ -254,7 +254,7 @@ and Javadoc again.
 | Seven promises had a test and no row in `docs/guarantees.md` | Added |
 
 My first verdict on the surviving client was to document it, because the five promises hold within one cluster and every disk had been
-lost. The lead fixed it instead, and was right: that is the documented way to restore a backup, and the watch gave a wrong result.
+lost. It was fixed instead, and rightly: that is the documented way to restore a backup, and the watch gave a wrong result.
 
 Read with no fault found:
 
@@ -268,7 +268,7 @@ Read with no fault found:
 The call table now counts a request's decoded size. On a heap under about 640 MiB, a request near the limit of 1,000,000 fields can be
 above the table's limit by itself, and is then admitted only while the table is empty. That is a refusal, found by reading and not tried.
 
-`duplicates` lists 232 pairs, of which three are literal: the options of `get` and `scan`, and two test helpers. The changes since
+A search for duplicated code lists 232 pairs, of which three are literal: the options of `get` and `scan`, and two test helpers. The changes since
 38c9731 added none when I ran it, at d8cc911. Members that are named only once are public API, JSON properties, overrides or test hooks.
 
 ### The final check of dfff658
@@ -279,7 +279,7 @@ above the table's limit by itself, and is then admitted only while the table is 
 Map 6, which made d a voter and replaced a, was committed, but only b adopted it, and b's disk was then wiped. That left two voters
 of five in map 5, which needs `kopra node recover`. The operator acted on map 5 but listed the lost members by map 6, so it named only b
 and saw no need. Since 417cafd it lists them by the map that it sees. The unchanged product then recovers in that run, and loses
-no commit. The lead had read the trace the same way, and reviewed the change. Seeds 5,000,001 to 5,060,000 ran before it, and
+no commit. A second model had read the trace the same way, and reviewed the change. Seeds 5,000,001 to 5,060,000 ran before it, and
 5,100,001 to 5,160,000 after.
 
 **Broken builds**, each with seeds 5,000,001 to 5,000,020 and a three-site campaign of 70 s:

@@ -40,7 +40,10 @@ the slowest transaction of each group took between 0.5 and 2.1 s, and none faile
 p99 over those 90 s was 950 ms. Each is one run on a machine that other work had overloaded.
 
 A stopping node could give its grants back and report itself unhealthy, which should remove most of the pause. That changes
-the lease protocol, and was not tried.
+the lease protocol, and was not tried then.
+
+It was built before 0.1.0. In two rolling restarts of five local sites on eight vCPUs, under `kopra bench mail --groups 20000 --rate 1000`,
+no request failed. The slowest took 0.6 s, and 2.1 s on a busy machine. That has not been repeated on 0.2.0.
 
 ## What the console cannot see
 

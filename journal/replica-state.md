@@ -18,7 +18,8 @@ compaction, against a budget of 166 us for the whole write. Putting each header 
 
 ## Design
 
-Every change is a `GroupRecord`. `Replica.applyRecord` is the only code that changes durable state, live and in recovery.
+Every change is a `GroupRecord`. `Replica.applyRecord` is the only code that changes durable state, live and in recovery
+(accepts and progress later got methods and an encoding of their own: data-path.md).
 Rows go to the store after the record is synced. The header, the retained entries and the work index keys are written
 together, only on eviction or when the group's oldest record leaves the redo window. So the WAL is recycled in order, and
 nothing pins it.

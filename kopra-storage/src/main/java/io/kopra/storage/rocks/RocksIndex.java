@@ -43,6 +43,7 @@ public final class RocksIndex implements IndexStore {
     private final Map<IndexTable, RocksTable> tables = new EnumMap<>(IndexTable.class);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
     private final Consumer<Throwable> readFailureListener;
+    private final BackgroundErrorProbe errorProbe;
 
     /** For the calls that may race with {@link #close}. */
     private final ReadGate gate = new ReadGate();
@@ -51,11 +52,16 @@ public final class RocksIndex implements IndexStore {
 
     private RocksIndex(
             RocksDB database,
+            Path directory,
             RocksOptions options,
             List<ColumnFamilyHandle> handles,
             Consumer<Throwable> readFailureListener) {
         this.database = database;
         this.options = options;
+        this.errorProbe = new BackgroundErrorProbe(
+                this::writeEmptyBatch,
+                () -> directory.toFile().getUsableSpace() > options.getRecoveryBytes(),
+                System::nanoTime);
         this.readFailureListener = readFailureListener;
         for (IndexTable table : IndexTable.values()) {
             tables.put(
@@ -82,7 +88,7 @@ public final class RocksIndex implements IndexStore {
                     directory.toString(),
                     options.createColumnFamilies(directory),
                     handles);
-            return new RocksIndex(database, options, handles, readFailureListener);
+            return new RocksIndex(database, directory, options, handles, readFailureListener);
         } catch (RocksDBException e) {
             options.close();
             throw RocksFailures.translateFailure(e);
@@ -110,6 +116,7 @@ public final class RocksIndex implements IndexStore {
     public boolean flushBatches() throws IOException {
         try (FlushOptions flushOptions =
                 new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            errorProbe.checkWritable();
             database.flush(flushOptions, columnFamilies);
             // A flush can return early while RocksDB recovers from a full disk. Every batch writes to the default
             // family.
@@ -152,6 +159,7 @@ public final class RocksIndex implements IndexStore {
         try (CompactRangeOptions compaction = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
+            errorProbe.checkWritable();
             database.compactRange(getTable(IndexTable.ENTRIES).getColumnFamily(), null, null, compaction);
         } catch (RocksDBException e) {
             throw RocksFailures.translateFailure(e);
@@ -194,6 +202,12 @@ public final class RocksIndex implements IndexStore {
             database.close();
             writeOptions.close();
             options.close();
+        }
+    }
+
+    private void writeEmptyBatch() throws RocksDBException {
+        try (WriteBatch empty = new WriteBatch()) {
+            database.write(writeOptions, empty);
         }
     }
 
@@ -245,6 +259,7 @@ public final class RocksIndex implements IndexStore {
                                 .putLong(progress.appliedSequence())
                                 .putLong(progress.redoSequence())
                                 .array());
+                errorProbe.checkWritable();
                 database.write(writeOptions, writes);
             } catch (RocksDBException e) {
                 throw RocksFailures.translateFailure(e);

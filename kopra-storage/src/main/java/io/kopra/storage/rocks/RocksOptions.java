@@ -41,6 +41,8 @@ final class RocksOptions implements AutoCloseable {
     /** The column family of format 1 that {@link RowMigration} empties. */
     private static final byte[] FORMER_ROWS = "rows".getBytes(US_ASCII);
 
+    private static final long DEFAULT_WRITE_BUFFER_BYTES = 64 << 20;
+
     /** Flushes are atomic, so writes stop at the lowest such limit of any column family. */
     private static final int MAX_MEMTABLE_COUNT = 3;
 
@@ -102,6 +104,11 @@ final class RocksOptions implements AutoCloseable {
 
     static boolean hasPrefixFilter(IndexTable table) {
         return table == IndexTable.ENTRIES;
+    }
+
+    /** Returns enough free space for RocksDB to recover from a full disk. It waits for its largest write buffer's size. */
+    long getRecoveryBytes() {
+        return DEFAULT_WRITE_BUFFER_BYTES + memtableBytes;
     }
 
     long getMemoryUsageBytes() {

@@ -96,3 +96,6 @@ One run. A reboot is a kill and the deletion of the proof; the time is from `sta
 
 The last row compares every group that was changed within the redo window, because of the header's sequence above. The sequence of the last record would make that
 a few hundred.
+
+That reboot was mostly round trips: 4,096 shards, 64 at a time. On small virtual machines it took 22 to 70 s or more. A resync now runs 512 copies at a time.
+With 10,000 groups on the same busy machine, one run each, the reboot of all five went from 11 to 14 s to 5 to 7 s.

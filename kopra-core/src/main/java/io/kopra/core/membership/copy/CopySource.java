@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * so every vote that it will ever cast in an older epoch is in the answer.
  */
 public final class CopySource {
-    private static final int MAX_STREAMS = 512;
+    private static final int MAX_STREAMS = 2048;
     private static final int STREAM_TIMEOUT_LEASES = 10;
 
     private record StreamKey(int memberId, int shard) {}

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardCopier {
     private static final int MAX_COPIES = 64;
+
+    /** The node does not vote meanwhile, and most copies of a resync are one small listing, so round trips dominate. */
+    private static final int MAX_RESYNC_COPIES = 512;
+
     private static final int MAX_PAGE_GROUPS = 512;
     private static final int MIN_CHUNK_BYTES = 128;
     private static final int MAX_CHUNK_BYTES = 2 << 20;
@@ -128,7 +132,8 @@ public final class ShardCopier {
     }
 
     private void startCopies() {
-        while (copies.size() < MAX_COPIES && !waitingCopies.isEmpty()) {
+        int maxCopyCount = context.topology().isDiskVerified() ? MAX_COPIES : MAX_RESYNC_COPIES;
+        while (copies.size() < maxCopyCount && !waitingCopies.isEmpty()) {
             ShardCopy copy = waitingCopies.remove();
             int shard = copy.getShard();
             copies.put(shard, copy);

@@ -98,3 +98,35 @@ it. Three of those had passed because the group got its mark another way, once f
 
 Followers no longer leave the successor to the leader's list, and a failed home stays a reader. So every voter lists each entry that one
 of those two misses. A group drops the site at the fifth such entry, which bounds the lists.
+
+## Measured
+
+`bench outage --outage-site c --groups 300000 --median-messages 1 --rate 70000 --warmup 12 --cut-after 4 --cut-duration 15 --duration 34`, with
+five nodes on an otherwise idle machine of 32 vCPUs. Three runs each, alternating, of c03d105 with and without the first version of this
+change. That is before the new data path and before the fixes for the backlog and for contests. The host was busy in the first run with the takeover.
+No request failed, and every answer was right.
+
+| In budget: all, and `write` | Without | With the takeover |
+|---|---|---|
+| Before the cut | 99.9, 99.4%; 99.9, 99.3%; 100, 99.9% | 99.9, 99.2%; 100, 99.9%; 100, 99.8% |
+| From 3 s after the cut | 83, 71%; 87, 78%; 90, 85% | 87, 74%; 98, 94%; 95, 91% |
+| The first 10 s after the heal | 90, 81%; 91, 84%; 92, 85% | **80, 58%; 87, 72%; 90, 78%** |
+| All, in the last 3 s | 96 to 97% | 99% |
+| Stall of the site's groups | 3.5, 2.9, 2.3 s | 3.0, 2.5, 2.6 s |
+| Slowest request to the others | 1.6, 1.1, 0.4 s | 2.0, 1.1, 1.0 s |
+| Catch-up of 91,000 to 100,000 groups | 11, 8, 8 s | 11, 10, 10 s |
+
+At 3,000 a second on a busy machine, one run had 99.97% in budget before the cut, 99.6% from 3 s on (`write` 98.8%), and 99.0% in the worst 10 s
+after the heal, with a stall of 2.0 s.
+
+Two runs at 40,000 and 50,000 a second, on a machine that other work had taken to a load average of 90, were far out of budget before the cut. During the
+cut and after it, 113,000 and 39,000 requests failed. So a cluster with no spare CPU still fails requests when it loses a site.
+
+## What is left
+
+- **The successor needs 4 to 5 s, not 3,** to work off the failover at this load. Its compiler then takes one to two cores.
+- **The first 3 to 4 s after the heal are worse than without the takeover.** I did not find the cause. Three suspects: the returning home is still a
+  reader, so commits wait for it while it reads its lists; those lists are longer; and the hand-back abandons the writes in flight and needs an
+  election for each group that is still marked. The next trial is to hand back only when few groups are marked.
+- **Catch-up is still group by group,** from entries in RocksDB. A stream from sequential segments was not built.
+- A group that had more than four writes during the outage, or whose successor is not the site nearest to its origin, still needs an election.

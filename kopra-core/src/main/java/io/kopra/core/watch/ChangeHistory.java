@@ -23,6 +23,9 @@ public final class ChangeHistory {
     /** Between two calls of {@link #resetQuotas}, the large entries of a group get this fraction of the capacity. */
     private static final int QUOTA_DIVISOR = 128;
 
+    /** The largest transaction, encoded. Even with the smallest heap, a node's overflow ring has room for it. */
+    private static final int LARGEST_ENTRY_BYTES = 20 << 20;
+
     private static final int MAX_QUOTA_COUNT = 16_384;
 
     /** Records also point to the last one whose position is a multiple of this, which shortens a search. */
@@ -50,8 +53,12 @@ public final class ChangeHistory {
     public ChangeHistory(int capacityBytes, RandomGenerator random) {
         // An offset that an earlier process stored in a group's header must not point into these rings.
         long firstOffset = random.nextLong(1, 1L << 62);
-        this.overflowRing = new ByteRing(capacityBytes / 4, firstOffset);
-        this.mainRing = new ByteRing(capacityBytes - overflowRing.getCapacityBytes(), firstOffset);
+        this.overflowRing = new ByteRing(
+                capacityBytes < LARGEST_ENTRY_BYTES / 2
+                        ? capacityBytes / 4
+                        : Math.max(capacityBytes / 4, LARGEST_ENTRY_BYTES),
+                firstOffset);
+        this.mainRing = new ByteRing(capacityBytes - capacityBytes / 4, firstOffset);
         this.quotaBytes = capacityBytes / QUOTA_DIVISOR;
     }
 

@@ -69,3 +69,6 @@ the two processes. The child now exits when a collection leaves its old generati
 
 1,000 concurrent calls of a jar's procedure took 0.34 s in the node. As suspected resends they took 2.4 s with a cold child, and 0.45 s with a
 warm one. So after a failover, applications with their own jars wait up to about two seconds longer for the calls that were in flight.
+
+A second run, with the new transport and store and a load average of about 40, gave the same outcomes and exits in every row. `mail.import` was
+refused in 4.4 s and 4.7 s. The 1,000 calls took 0.20 s in the node, 1.4 s with a cold child and 0.36 s with a warm one.

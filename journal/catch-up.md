@@ -248,7 +248,7 @@ frame pacing that added 3 ms to a write and was later reduced, so even the secon
 - **Entries, not groups, set the cost.** These groups lack 1.6 entries each. After ten minutes on 2 million groups they lack 3.8, which the
   pacer charges as 60% more.
 
-The ten-minute cut at 38c9731 (docs/outages.md) bore that out. The returning site learned 8.4 million entries in 84 s, 100,000 a
+The ten-minute cut at 38c9731 (below) bore that out. The returning site learned 8.4 million entries in 84 s, 100,000 a
 second, for 1.47 million fetches, with its first node's loop at 0.61 of a core and 27 pauses of 25 ms on average in the first minute.
 
 Not tried: applying learned entries outside the event loop, which would need a WAL record that the loop does not decode.
@@ -266,3 +266,42 @@ Run on one node with a memory file system, after `mail-write` and SIGKILL, with 
 free byte, and once the node had filled the disk to its reserve. Each time it replayed the WAL, served reads, refused a put with
 `DISK_FULL`, committed a delete, and took writes again when there was space. I did not reach the documented case of a replay that exceeds
 the memtables. The suite cannot mount a file system, so it covers the WAL's part with an injected full disk.
+
+## The results published with 0.1.0
+
+They predate the [takeover](takeover.md), the group store and the reactor, and have not been repeated.
+
+### A ten-minute cut
+
+`bench outage` runs `mail`, cuts off site c, which is a full replica of every group, and heals it. A tenth of the site's
+users keep calling it.
+
+```sh
+./kopra cluster start --directory DIR --nodes-per-site 2
+./kopra bench outage --config DIR/client.yaml --outage-site c --cycle-writes --median-messages 1 --verify-unwritten 0 \
+  --groups 2100000 --rate 65000 --warmup 20 --cut-after 5 --cut-duration 600 --duration 725
+```
+
+This is one run at 38c9731 with default settings, on 32 vCPUs that sustain about 130,000 transactions a second. Another job used
+about two cores for 156 s of the cut. The generator's JVM has the two trap-limit options of cold-start.md, which `bench outage` sets.
+
+| | Measured | Target |
+|---|---|---|
+| Violations, in 38 million checked reads and 2.1 million verified groups | 0 | 0: met |
+| Longest stall of the site's groups | 2.62 s | 3 s: met |
+| Slowest request to the other groups | 0.39 s; about 0.25 s without a failure | No stall: nearly met |
+| In budget during the rest of the cut | 98.98% | |
+| Lagging groups | 2.08 million | 2 million |
+| Catch-up | 84 s: 24,700 groups a second, of which 17,700 were fetched and the rest came with writes | 45,000: missed |
+| In budget during the catch-up | 87.3% | 99%: missed |
+| Failed transactions at the connected sites | 0 | |
+| Resident memory of a returning node | 2.9 GB before, 3.9 GB after; at most 4.7 GB on any node | Bounded: met |
+
+The first 30 s after the heal are the worst, with 64 to 87% in budget in each 10 s. Under heavy load, move a site's users back gradually.
+
+### Large groups on a slow link
+
+Messages of 256 KiB or more, snapshots and the catch-up have a connection of their own. With five local nodes on 8 cores and
+links of 40 MB/s, one group took 128 commits of 16 MiB in 78 s, and its 2 GB were then copied to another site in 106 s. No
+lease was lost and no leader changed. `mail` at 1,000 a second beside it was 97.6% in budget: 69 to 100% in each second of the
+commits, and 95 to 100% during the copy.

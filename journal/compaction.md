@@ -1,5 +1,7 @@
 # Compaction, and what else a stored key costs
 
+This is the store of release 0.1.0. [group-store.md](group-store.md) supersedes it.
+
 ## Problem
 
 The store was 38% of the busiest node under `mail-write`: 19% applying, 10% flushing, 9% compacting, and more compacting as a run

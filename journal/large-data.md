@@ -1,6 +1,6 @@
 # Data beyond memory
 
-[docs/large-data.md](../docs/large-data.md) has the figures. This is what the first runs on a large store exposed. The machine's
+[The last section](#the-results-published-with-010) has the figures. This is what the first runs on a large store exposed. The machine's
 load average was 20 to 90 from other work, on other cores and the same disk. Nodes with four cores still used ZGC.
 
 ## Memory was more than twice its budget
@@ -135,3 +135,137 @@ Before the first change, the AOT cache gave only 1.5 s against 2.0, because it c
 `-XX:+AutoCreateSharedArchive`, which also prints errors about `--enable-native-access` at each start. The cache is tied to the
 exact JDK and to the jars' paths, so the release archive cannot carry one. Training takes 7 s and a running cluster, which
 would make some user's first command that slow. It is a documented option instead.
+
+## The results published with 0.1.0
+
+That release kept its rows in RocksDB, and used gRPC for every connection.
+
+One node held 10 million small mailboxes and 75,000 large ones, 36 GB in all, on a busy AMD EPYC virtual machine with one
+disk. The cluster had one site, so these are the costs of one full replica, and every latency budget is 25 ms. Memory limits
+are cgroup limits, which include the page cache. Figures are single runs unless several are given.
+
+```sh
+./kopra cluster start --directory /tmp/cluster --sites 1 --node-memory 6144
+export KOPRA_CONFIG=/tmp/cluster/client.yaml
+./kopra bench mail --groups 10000000 --group-prefix small- --duration 0 --verify-unwritten 0.001
+./kopra bench mail --groups 75000 --median-messages 250 --group-prefix large- --duration 0 --verify-unwritten 0.002
+./kopra bench mail --groups 10000000 --group-prefix small- --reuse-groups --verify-unwritten 0 --rate 16000
+```
+
+### Disk
+
+A message has a 1 KB body that compresses 2:1. The store also holds its index rows and its change record.
+
+| Measure | 10 million small mailboxes | 75,000 large mailboxes |
+|---|---|---|
+| Message bodies, from the size distribution | 30 GB | 23 GB |
+| Store, after a full merge | 20.1 GB; 0.68 for each byte of body | 14.8 GB; 0.64, and 0.70 before the merge |
+| Written to the disk for each byte of body | 1.2 to the WAL, 1.2 by the store | 1.1 to the WAL, 2.2 by the store |
+| Load time, on 6 cores with the generator | 435 s | 121 s |
+
+The large mailboxes were loaded second, so their merges also rewrote the small ones.
+
+| Rate | Measured |
+|---|---|
+| A full merge, beside traffic | 29 MB/s on one thread. It rewrites only rows under 512 B, 14% of this store |
+| A cold read of a group's header and one row | 114 µs of CPU, 2.1 file reads and 8.5 KB from the device; 31,000 a second on 4 cores |
+| [Rebuilding](../docs/membership.md#lost-disks) an empty node, in an idle three-site cluster | 2.3 GB of store in 46 s, or 50 MB/s, with 2.2 cores on that node |
+
+### Memory
+
+Every cache has a fixed bound, so memory follows the settings and not the data. `--node-memory` sizes the heap and the store's
+cache, and is not a limit. The JVM itself, direct buffers and what malloc retains take another 400 MiB or more. So after a bulk
+load, nodes with 1,400 and 2,048 MiB were 4 to 14% above their setting.
+
+| Measure | Result | Target |
+|---|---|---|
+| Live heap for each of 10 million idle groups | 1.2 B | 64 B: met |
+| The whole process, restarted on this store and idle | 502 MiB resident | |
+| Indexes and filters, which the block cache holds as they are used | 6.9 MB for each GB, in a 5.4 GB store | |
+| One core and a 3.5 GiB limit; `mail` and `mail-write` offered at 1.3 and 1.8 times what it served | At most 2,066 MiB resident | Not out of memory: met |
+
+### `mail` beyond memory
+
+The node had 4 cores, a 1.2 GB heap and 0.8 GB of `storage_memory_mib`, first with a 16 GiB limit and then with 3.5 GiB. Each
+cell has the transactions per server core-second, and the share within budget. The target is half of the in-memory figure.
+Intervals lasted 15 to 30 s. The runs on large mailboxes were stopped before their final verification; the other passed it.
+
+| Mailboxes | Their size over the limit | Rate | In memory | Beyond memory |
+|---|---|---|---|---|
+| Large | 3.9 | 20,000 | 10,011; 99.2% | 11,164; 99.9% |
+| Large | 3.9 | 30,000 | 16,071; 99.9% | 14,990; 100% |
+| Large | 3.9 | 40,000 | 17,579; 65% | 14,894; 93% |
+| Small, alternating three times | 5.3 | 16,000 | 5,536, 7,811, 7,582; 99.1 to 99.8% | 4,599, 5,022, 6,091; 87, 86 and 99.4% |
+
+- **Large mailboxes**, the defined workload, keep 85 to 111% at that ratio, and meet the target at a ratio of 4.5, below. `mail` reads no message bodies, so most of what it needs
+  still fits in memory.
+- **Small mailboxes** are harder, because most transactions find their group cold and read 10 KB from the device. They keep 66%
+  of the figure per core, but missed the latency budget in two of three intervals.
+
+A later run, at 8dbecd3, had 40,000 large mailboxes (8.2 to 8.5 GB), `--node-memory 1400` and 20,000 transactions a second on six
+shared vCPUs. Instead of a cgroup limit, the store's files were evicted from the page cache every second. The process and its cached
+files peaked at 1.78 to 1.83 GB, so the data was 4.5 to 4.7 times the memory. Three pairs of 30 s intervals alternated, and the last was verified.
+
+| | Transactions per server core-second | In budget |
+|---|---|---|
+| Sorted runs in the page cache | 12,430, 10,178, 12,292 | 99.92 to 100% |
+| Beyond memory | 8,156, 7,043, 7,877: 64 to 69% | 99.53 to 100% |
+
+### Restart
+
+The time from `kopra start` until `/ready`, on 4 cores and with nothing of the store in the page cache.
+
+| After | Seconds | Target |
+|---|---|---|
+| SIGKILL under `mail-write` on 100,000 of the groups, when the WAL was at its largest | 9.5, 4.8, 5.2 | 10: met |
+| The same, on all of 10 million `mail-write` groups (2.2 GB); five starts from one crash, at d8cc911 | 5.3, 8.1, 7.9, 8.4, 8.9 | Met |
+| A clean stop, six times, with the page cache as it was | 3.1 to 5.1 | |
+
+The time follows the WAL that must be replayed and the number of groups in it, whose headers are read. Processors that are shared with other work add several seconds. A node that is killed again before its store has
+flushed replays more, up to 512 MiB.
+
+### Single operations
+
+The commands are those of [docs/operation-costs.md](../docs/operation-costs.md).
+`bench-costs` runs one operation at a time from the home site, whose nearest majority is 40 ms away, and checks the rows
+that it reads. Rows are 1 KB and incompressible. The figures are from one run, with all five sites and the client on 6 vCPUs
+of a busy AMD EPYC virtual machine, and the large group in the page cache.
+
+Each cell is the median in ms through the blocking client / the asynchronous client / unary gRPC.
+
+| Operation | Samples | 50 KB group | 2 GB group |
+|---|---|---|---|
+| Get 1 KB | 300 | 0.6 / 0.5 / 1.0 | 1.0 / 0.9 / 0.8 |
+| Get 50 rows | 300 | 1.9 / 1.4 / 2.3 | 1.9 / 1.9 / 2.1 |
+| Get 500 rows | 300 |  | 8.8 / 8.4 / 8.9 |
+| Scan 50 rows | 300 | 1.2 / 1.4 / 1.8 | 1.7 / 1.6 / 1.4 |
+| Scan 50 rows in reverse | 300 | 1.0 / 1.3 / 2.0 | 1.7 / 1.5 / 1.5 |
+| Scan 500 rows | 300 |  | 5.6 / 5.3 / 6.0 |
+| Get 1 MiB | 9 | 4.1 / 2.4 / 3.6 | 3.4 / 3.2 / 4.5 |
+| Put 1 KB | 9 | 44 / 44 / 44 | 44 / 44 / 45 |
+| Put 10 KB | 9 | 45 / 44 / 44 | 44 / 44 / 45 |
+| Put 1 MiB | 9 | 51 / 51 / 50 | 51 / 51 / 52 |
+| Delete 50 rows by range | 9 | 45 / 44 / 45 | 44 / 44 / 44 |
+| Commit 100,000 rows of 8 B | 3 | 171 / 162 / 117 | 178 / 148 / 127 |
+| Commit 16 MiB | 3 | 204 / 177 / 286 | 212 / 201 / 301 |
+| Watch: fetch one committed change | 9 | 1.8 / 1.6 / 2.0 | 1.9 / 1.6 / 2.0 |
+| Queue: commit a message, and watch its receiver apply it | 9 | 93 / 91 / 92 | 90 / 91 / 91 |
+
+### Large groups and large commits
+
+A 1 KB commit on another group takes 44 ms when nothing else runs.
+
+| Operation | Time | Slowest 1 KB commit on another group meanwhile |
+|---|---|---|
+| Load 2 GB, in consecutive 4 MB commits | 51 s | 346 ms |
+| Page through it in one read-only transaction, while it is written | 18 s | 57 ms |
+| Delete it with one range | 44 ms | 45 ms |
+| Commit 100,000 rows | See above | 73 to 111 ms |
+| Commit 16 MiB | See above | 98 to 125 ms in five of six series, and 239 ms in one |
+
+Groups share a node's I/O thread and its WAL. A 16 MiB commit costs the leader's I/O thread about 100 ms, for TLS and
+copying, so keep transactions near 1 MiB where other groups' latency matters.
+
+In another run, on all 32 vCPUs, `kopra group set-placement --home d --full-sites c,d,e` moved the 2 GB group from a, b and c, and it accepted writes
+throughout. The new home had the rows after about 80 s (25 MB/s), and the other new site after about 100 s. `bench mail --rate
+1000` beside it had 98.5% of its transactions in budget, and a p99 of 16 ms for home reads.

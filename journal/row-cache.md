@@ -1,5 +1,7 @@
 # The row cache, and short jobs
 
+This is the store of release 0.1.0. [group-store.md](group-store.md) supersedes it.
+
 ## Problem
 
 A get of a group that nobody had touched for a few seconds cost about 10 us: a descent of the memtable's skip list, then a

@@ -1,5 +1,7 @@
 # The row store
 
+This is the store of release 0.1.0. [group-store.md](group-store.md) supersedes it.
+
 ## The problem
 
 Three replicas apply every transaction, on uniformly random groups, so applying is the largest item in a write's CPU

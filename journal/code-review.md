@@ -23,6 +23,8 @@ Wrong guesses:
 
 ## Changed and removed tests
 
+Through 5b7877b.
+
 | Test or checker | Change | As strict? |
 |---|---|---|
 | `VoteTallyTest` | The leader adds no drift margin | Yes. The holder's margin of 2d covers both clocks: (1 − 2d)(1 + d) < 1 − d |
@@ -48,17 +50,19 @@ Wrong guesses:
 | `SimulatedStore` | Runs the real `GroupStore` | Stricter |
 | `RocksStoreTest`, `RowCacheTest` | Replaced by `LocalStoreTest`, `GroupStoreTest` and `GroupStoreCrashTest` | Yes, except that nothing replaces the test of a flush while RocksDB has stopped writes |
 | `BackupSimulationTest`, itself new | 12 seeds by default, not 20; waits for a settled map | The same checks on fewer seeds |
+| `FatalProcedureTest`, `LargeReadsTest`, and the files that follow the core's package moves | A shared jar builder, one more test, imports, and an order of packages in `ArchitectureTest` | Yes, or stricter |
 
 ## Broken builds
 
 | Broken rule | Faults | Failing seeds |
 |---|---|---|
-| No peer reports a loss (`Runs.findLoss`) | Directed at lost votes | 1 of 40, `stale read` |
+| No peer reports a loss (`Runs.findLoss`) | Lost votes, rollbacks, damaged frames, crashes and partitions | 1 of 40, `stale read` |
 | A lease holder ignores the client's clock | Slow clocks | 7 of 100, `stale read` |
 | An acceptor ignores the promised term | Interrupted takeovers | 11 of 60, such as `promise kept` |
 
 Unbroken builds had no violation in 1,500 seeds of clock, takeover and message faults, 1,500 of takeover, membership and rollback faults
-(both before the group store), 2,000 with all faults at 00cbf94, and 1,500 directed at the map's fallback at 71d520a.
+(both before the group store), 2,000 with all faults at 00cbf94, and, at 71d520a, 1,500 directed at the map's fallback and 5,000 with all
+faults. 300 seeds of the backup simulation passed at ed48fde.
 
 ## Restrictions in the fault generators
 
@@ -95,4 +99,5 @@ Removed as dead: `RateThreshold`. The repeated code is interface boilerplate, an
   schedule was built for it.
 - Restoring a newer and then an older backup into a new cluster answers a named id that sent messages with `TRANSACTION_UNDONE`.
 - A procedure that never returns holds a store snapshot, which keeps segments from being deleted, and deleted rows on disk.
+- The queue of bulk writes drops timed-out waiters only when a permit is released, not on each tick.
 - A procedure's child process loads the jars that are on disk when it starts, which may have been replaced.

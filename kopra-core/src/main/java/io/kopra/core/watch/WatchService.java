@@ -33,6 +33,7 @@ public final class WatchService {
     private final ChangeHistory history;
     private final WatchRegistry registry;
     private long quotaResetNanos;
+    private long checkedMapVersion;
 
     public WatchService(NodeContext context, LeaseHolder leases, CurrentReads currentReads, Repairer repairer) {
         this.context = context;
@@ -103,7 +104,7 @@ public final class WatchService {
         }
     }
 
-    /** Called once per tick. It visits the watches that do not time out only while some shard lacks a majority. */
+    /** Called once per tick. It visits the watches that do not time out only after a new map, or without a majority. */
     public void expireWatches() {
         if (context.getNowNanos() >= quotaResetNanos) {
             quotaResetNanos = context.getNowNanos() + QUOTA_INTERVAL_NANOS;
@@ -113,6 +114,13 @@ public final class WatchService {
             return;
         }
         Topology topology = context.topology();
+        if (topology.getShardMap().getVersion() != checkedMapVersion) {
+            checkedMapVersion = topology.getShardMap().getVersion();
+            registry.failWatches(
+                    groupId -> topology.findVotersIfVoting(topology.computeShard(groupId)) == null,
+                    ErrorCode.UNAVAILABLE,
+                    "The group's shard has moved to another node");
+        }
         if (!topology.listVoterSets().stream().allMatch(VoterSet::hasLiveMajority)) {
             registry.failWatches(
                     groupId -> {

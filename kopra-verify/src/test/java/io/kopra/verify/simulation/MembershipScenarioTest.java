@@ -13,11 +13,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Divergence;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
@@ -227,6 +230,21 @@ class MembershipScenarioTest {
         // The safety checks fail on a stale answer.
         assertThat(script.submit(B, script.createRead(GROUP_ID)).awaitResponse().hasError())
                 .isTrue();
+    }
+
+    @Test
+    void waitingWatchEndsWhenItsNodeLosesTheShard() {
+        long position = script.commitWrite(A);
+        replaceNode(A);
+
+        Response response = Response.newBuilder().setPosition(position).build();
+        for (int pollCount = 0; pollCount < 5 && !response.hasError(); pollCount++) {
+            WatchRequest.Builder watch = WatchRequest.newBuilder().setAfterPosition(response.getPosition());
+            response = script.submit(
+                            A, script.createRequest(GROUP_ID).setWatch(watch).build())
+                    .awaitResponse();
+        }
+        assertThat(response.getError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     @Test

@@ -52,7 +52,7 @@ public final class StubServer implements AutoCloseable {
     public final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
     public final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
     public final TrafficCounters traffic = new TrafficCounters();
-    public final IoThreads ioThreads = new IoThreads(1);
+    public final IoThreads ioThreads;
     public final Reactor reactor;
     public final RequestQueue requests;
     public final KopraService kopraService;
@@ -69,20 +69,27 @@ public final class StubServer implements AutoCloseable {
     private final List<ManagedChannel> channels = new ArrayList<>();
 
     public StubServer(String address, Supplier<SslContext> sslContext) throws IOException {
-        this(address, sslContext, new PeerDialer(address, null, Map.of()));
+        this(address, sslContext, new PeerDialer(address, null, Map.of()), false);
     }
 
     public StubServer(String address, Supplier<SslContext> sslContext, ConnectionLimits limits) throws IOException {
-        this(address, sslContext, new PeerDialer(address, null, Map.of()), limits);
+        this(address, sslContext, new PeerDialer(address, null, Map.of()), limits, false);
     }
 
-    public StubServer(String address, Supplier<SslContext> sslContext, PeerDialer dialer) throws IOException {
-        this(address, sslContext, dialer, ConnectionLimits.computeLimits(1 << 30, 1 << 20));
+    public StubServer(String address, Supplier<SslContext> sslContext, PeerDialer dialer, boolean hasLiveThread)
+            throws IOException {
+        this(address, sslContext, dialer, ConnectionLimits.computeLimits(1 << 30, 1 << 20), hasLiveThread);
     }
 
-    private StubServer(String address, Supplier<SslContext> sslContext, PeerDialer dialer, ConnectionLimits limits)
+    private StubServer(
+            String address,
+            Supplier<SslContext> sslContext,
+            PeerDialer dialer,
+            ConnectionLimits limits,
+            boolean hasLiveThread)
             throws IOException {
         this.address = address;
+        ioThreads = new IoThreads(1, hasLiveThread);
         reactor = new Reactor(Duration.ofMillis(1), failures::add);
         requests = new RequestQueue(reactor, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
         ShardMap shardMap = ShardMap.newBuilder()

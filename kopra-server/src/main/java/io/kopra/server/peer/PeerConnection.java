@@ -24,16 +24,13 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One connection of one lane, opened by either node. After its handshake, a control or live connection runs on the
- * {@link Reactor}, and a bulk connection on an I/O thread.
- */
+/** One connection of one lane, opened by either node. After its handshake it runs on the thread of its lane. */
 final class PeerConnection extends FramedStream {
     /** Abandons a connection whose data is unacknowledged, before TCP's retransmission backoff grows to minutes. */
     static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 2_000;
 
-    /** A bulk connection is not read while this many of its bytes wait for the event loop. */
-    static final long MAX_QUEUED_BULK_BYTES = 2 << 20;
+    /** A connection on another thread is not read while this many of its bytes wait for the event loop. */
+    static final long MAX_QUEUED_BYTES = 2 << 20;
 
     /** Added to each frame's size, so that the limit also bounds the number of small frames. */
     private static final int FRAME_OVERHEAD_BYTES = 1024;
@@ -62,7 +59,7 @@ final class PeerConnection extends FramedStream {
     private final Reactor reactor;
     private final FrameReceiver receiver;
     private final TrafficCounters counters;
-    private final AtomicLong queuedBulkBytes = new AtomicLong();
+    private final AtomicLong queuedBytes = new AtomicLong();
     private Listener listener = Listener.NONE;
     private @Nullable Credential credential;
 
@@ -84,7 +81,7 @@ final class PeerConnection extends FramedStream {
         ChannelConfig config = getChannel().config();
         config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
         config.setWriteBufferWaterMark(UNSENT_BYTES);
-        if (lane != Lane.BULK) {
+        if (reactor.isCurrentThread()) {
             getChannel().pipeline().addFirst(new InputQueue(reactor, getPriority()));
         }
         getChannel().pipeline().addFirst(new IdleStateHandler(SILENCE_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS, 0));
@@ -101,8 +98,8 @@ final class PeerConnection extends FramedStream {
             counters.receivedFrames.increment();
             counters.receivedBytes.add(byteCount);
             Frame frame = receiver.decodeFrame(payload);
-            if (lane == Lane.BULK) {
-                queueBulkFrame(frame, (long) byteCount + FRAME_OVERHEAD_BYTES);
+            if (!reactor.isCurrentThread()) {
+                queueFrame(frame, (long) byteCount + FRAME_OVERHEAD_BYTES);
             } else {
                 reactor.dispatchEvent(
                         getPriority(), () -> receiver.frameHandler().accept(frame));
@@ -139,12 +136,12 @@ final class PeerConnection extends FramedStream {
         }
     }
 
-    private void queueBulkFrame(Frame frame, long weightBytes) {
-        queuedBulkBytes.addAndGet(weightBytes);
+    private void queueFrame(Frame frame, long weightBytes) {
+        queuedBytes.addAndGet(weightBytes);
         updateAutoRead();
-        reactor.submitEvent(Priority.BULK, () -> {
+        reactor.submitEvent(getPriority(), () -> {
             receiver.frameHandler().accept(frame);
-            if (queuedBulkBytes.getAndAdd(-weightBytes) >= MAX_QUEUED_BULK_BYTES) {
+            if (queuedBytes.getAndAdd(-weightBytes) >= MAX_QUEUED_BYTES) {
                 getChannel().eventLoop().execute(this::updateAutoRead);
             }
         });
@@ -152,7 +149,7 @@ final class PeerConnection extends FramedStream {
 
     private void updateAutoRead() {
         if (!isClosed()) {
-            getChannel().config().setAutoRead(queuedBulkBytes.get() < MAX_QUEUED_BULK_BYTES);
+            getChannel().config().setAutoRead(queuedBytes.get() < MAX_QUEUED_BYTES);
         }
     }
 

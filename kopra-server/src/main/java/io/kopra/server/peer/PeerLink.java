@@ -81,7 +81,15 @@ final class PeerLink {
     }
 
     /** Sends on {@code connection}, which the peer has opened, until it ends or a newer one replaces it. */
-    void adoptConnection(PeerConnection connection) {
+    void requestAdoption(PeerConnection connection) {
+        submitTask(() -> {
+            if (!connection.isClosed()) {
+                adoptConnection(connection);
+            }
+        });
+    }
+
+    private void adoptConnection(PeerConnection connection) {
         acceptedConnection = connection;
         connection.setListener(new PeerConnection.Listener() {
             @Override

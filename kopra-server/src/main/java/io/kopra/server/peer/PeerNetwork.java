@@ -8,6 +8,7 @@ import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
 import io.kopra.server.reactor.IoThreads;
+import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.security.Credential;
 import io.kopra.server.security.Identity.Role;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -76,8 +78,10 @@ public final class PeerNetwork implements Network {
         IoThreads.moveChannel(channel, chooseThread(lane), () -> {
             connection.startReading(credential);
             connection.sendFrame(FrameType.HELLO, PeerProtocol.createHello(lane).build());
-            if (lane == Lane.LIVE && !hello.getReturnAddress().isEmpty() && !isStopped()) {
-                getLink(hello.getReturnAddress(), lane).adoptConnection(connection);
+            if (lane == Lane.LIVE && !hello.getReturnAddress().isEmpty()) {
+                reactor.dispatchEvent(
+                        Priority.CONTROL,
+                        () -> getLink(hello.getReturnAddress(), lane).requestAdoption(connection));
             }
         });
     }
@@ -121,7 +125,11 @@ public final class PeerNetwork implements Network {
     }
 
     private EventLoop chooseThread(Lane lane) {
-        return lane == Lane.BULK ? ioThreads.getGroup().next() : reactor.getEventLoop();
+        return switch (lane) {
+            case CONTROL -> reactor.getEventLoop();
+            case LIVE -> Objects.requireNonNullElse(ioThreads.findLiveThread(), reactor.getEventLoop());
+            case BULK -> ioThreads.getGroup().next();
+        };
     }
 
     private void flushLinks() {

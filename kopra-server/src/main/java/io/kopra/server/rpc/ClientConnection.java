@@ -35,6 +35,8 @@ final class ClientConnection {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong unfinishedBytes = new AtomicLong();
 
+    private volatile boolean isLive;
+
     ClientConnection(Channel socket, Credential credential, SenderClock clock, AtomicLong totalUnsentBytes) {
         this.socket = socket;
         this.credential = credential;
@@ -48,6 +50,15 @@ final class ClientConnection {
 
     long getId() {
         return id;
+    }
+
+    /** Returns whether this is a framed stream of small requests and responses. */
+    boolean isLive() {
+        return isLive;
+    }
+
+    void setLive(boolean isLive) {
+        this.isLive = isLive;
     }
 
     Channel getSocket() {

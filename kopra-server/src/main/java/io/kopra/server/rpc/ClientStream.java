@@ -22,7 +22,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's end of a client's framed stream. It runs on the event loop, so a cached read needs no other thread. A stream
+ * The node's end of a client's framed stream. It runs on the event loop or the live thread. A stream
  * for large requests runs on an I/O thread, and one that receives many large responses moves there for good.
  */
 final class ClientStream extends FramedStream {
@@ -51,14 +51,14 @@ final class ClientStream extends FramedStream {
     private long windowStartNanos = System.nanoTime();
     private long windowLargeBytes;
 
-    /** {@code input} is null for a bulk stream. */
+    /** {@code input} is null unless the stream runs on the event loop. */
     ClientStream(
             ClientConnection connection,
             KopraService service,
             UnfinishedMessages unfinishedMessages,
             @Nullable InputQueue input,
             EventLoop ioThread) {
-        super(input == null ? Limits.MAX_WIRE_MESSAGE_BYTES : ClientProtocol.MAX_BATCH_BYTES);
+        super(!connection.isLive() ? Limits.MAX_WIRE_MESSAGE_BYTES : ClientProtocol.MAX_BATCH_BYTES);
         this.connection = connection;
         this.service = service;
         this.unfinishedMessages = unfinishedMessages;
@@ -134,8 +134,8 @@ final class ClientStream extends FramedStream {
         if (isClosed()) {
             return;
         }
-        if (largeBytes > 0 && input != null && heldWrites == null) {
-            countLargeBytes(largeBytes, input);
+        if (largeBytes > 0 && connection.isLive()) {
+            countLargeBytes(largeBytes);
         }
         int byteCount = ClientConnection.MESSAGE_OVERHEAD_BYTES + message.getSerializedSize();
         connection.addUnsentBytes(byteCount);
@@ -150,23 +150,26 @@ final class ClientStream extends FramedStream {
         }
     }
 
-    private void countLargeBytes(long byteCount, InputQueue currentInput) {
+    private void countLargeBytes(long byteCount) {
         if (System.nanoTime() - windowStartNanos >= WINDOW_NANOS) {
             windowStartNanos = System.nanoTime();
             windowLargeBytes = 0;
         }
         windowLargeBytes += byteCount;
         if (windowLargeBytes > MAX_LARGE_BYTES_PER_WINDOW) {
+            connection.setLive(false);
             heldWrites = new ArrayList<>();
             // The caller may be in the middle of a read.
-            getChannel().eventLoop().execute(() -> moveToIoThread(currentInput));
+            getChannel().eventLoop().execute(this::moveToIoThread);
         }
     }
 
-    private void moveToIoThread(InputQueue currentInput) {
+    private void moveToIoThread() {
         if (getChannel().isOpen()) {
-            getChannel().pipeline().remove(currentInput);
-            input = null;
+            if (input != null) {
+                getChannel().pipeline().remove(input);
+                input = null;
+            }
             IoThreads.moveChannel(getChannel(), ioThread, this::runHeldWrites);
         }
     }

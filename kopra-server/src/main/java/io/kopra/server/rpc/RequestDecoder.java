@@ -109,6 +109,13 @@ final class RequestDecoder {
         return new Batch(requests, clusterId, sentNanos);
     }
 
+    /** Loads protobuf's descriptors, for which the first requests could otherwise wait long enough to be refused. */
+    static void loadClasses() {
+        RequestDecoder decoder = new RequestDecoder(new byte[0], 0, 0);
+        long _ = decoder.measureHeapBytes();
+        Request _ = decoder.decodeRequest();
+    }
+
     /** Returns the request's id, or 0 if {@link #measureHeapBytes} failed before it. */
     long getRequestId() {
         return requestId;

@@ -48,6 +48,10 @@ public final class RequestQueue {
     private final BiConsumer<Call, Consumer<Response>> callHandler;
     private final RequestMetrics metrics;
     private final AtomicLong queuedBytes = new AtomicLong();
+
+    /** Has a limit of its own, so that large requests cannot cause the refusal of small ones. */
+    private final AtomicLong liveQueuedBytes = new AtomicLong();
+
     private volatile boolean isDraining;
 
     /** How long the last request from an I/O thread waited for the event loop. */
@@ -63,6 +67,7 @@ public final class RequestQueue {
         this.reactor = reactor;
         this.callHandler = callHandler;
         this.metrics = metrics;
+        RequestDecoder.loadClasses();
     }
 
     /** Refuses new requests, and waits up to {@code timeout} for the admitted ones. Returns whether all ended. */
@@ -104,6 +109,7 @@ public final class RequestQueue {
         private final Identity identity;
         private final ClientConnection connection;
         private final ResponseSink sink;
+        private final AtomicLong ownQueuedBytes;
         private final long arrivalNanos;
         private final boolean isOnLoop = reactor.isCurrentThread();
         private List<Call> calls = new ArrayList<>();
@@ -114,6 +120,7 @@ public final class RequestQueue {
             this.sink = sink;
             this.arrivalNanos = arrivalNanos;
             connection = sink.getConnection();
+            ownQueuedBytes = connection.isLive() ? liveQueuedBytes : queuedBytes;
             identity = connection.getCredential().getIdentity();
         }
 
@@ -164,7 +171,7 @@ public final class RequestQueue {
             long eventBytes = callBytes;
             calls = new ArrayList<>();
             callBytes = 0;
-            queuedBytes.addAndGet(eventBytes);
+            ownQueuedBytes.addAndGet(eventBytes);
             long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
             reactor.dispatchEvent(Priority.CLIENT, () -> {
                 long waitNanos = System.nanoTime() - queuedNanos;
@@ -172,7 +179,7 @@ public final class RequestQueue {
                     lastWaitNanos = waitNanos;
                 }
                 eventCalls.forEach(waitNanos < MAX_QUEUED_NANOS ? this::runCall : this::refuseCall);
-                queuedBytes.addAndGet(-eventBytes);
+                ownQueuedBytes.addAndGet(-eventBytes);
             });
         }
 
@@ -181,7 +188,7 @@ public final class RequestQueue {
             if (isDraining) {
                 return STOPPING;
             }
-            return !isOnLoop && queuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
+            return !isOnLoop && ownQueuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
         }
 
         private void addCall(Call.Builder call, long heapBytes, int expansionBytes) {

@@ -15,6 +15,7 @@ import io.kopra.server.security.Credential;
 import io.kopra.server.security.Identity.Role;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.util.Objects;
 
 /** Starts the framed stream that a hello asks for. */
 record StreamAcceptor(
@@ -42,16 +43,21 @@ record StreamAcceptor(
         Reactor reactor = services.kopra().getReactor();
         EventLoop ioThread = ioThreads.getGroup().next();
         ClientConnection connection = services.kopra().openConnection(socket, credential);
-        InputQueue input = isBulk ? null : new InputQueue(reactor, Priority.CLIENT);
+        connection.setLive(!isBulk);
+        InputQueue input =
+                isBulk || ioThreads.findLiveThread() != null ? null : new InputQueue(reactor, Priority.CLIENT);
         ClientStream stream = new ClientStream(connection, services.kopra(), unfinishedMessages, input, ioThread);
         socket.pipeline().addLast(stream);
-        IoThreads.moveChannel(socket, isBulk ? ioThread : reactor.getEventLoop(), () -> {
-            if (input != null) {
-                socket.pipeline().addFirst(input);
-            }
-            if (limiter.admitSocket(new MeteredFramedSocket(connection, stream))) {
-                stream.startServing();
-            }
-        });
+        IoThreads.moveChannel(
+                socket,
+                isBulk ? ioThread : Objects.requireNonNullElse(ioThreads.findLiveThread(), reactor.getEventLoop()),
+                () -> {
+                    if (input != null) {
+                        socket.pipeline().addFirst(input);
+                    }
+                    if (limiter.admitSocket(new MeteredFramedSocket(connection, stream))) {
+                        stream.startServing();
+                    }
+                });
     }
 }

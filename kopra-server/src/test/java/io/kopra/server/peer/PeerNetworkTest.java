@@ -56,13 +56,14 @@ class PeerNetworkTest {
         receiver = new StubServer(
                 Fixtures.findFreeAddress(),
                 tls::getServerContext,
-                new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, senderAddress)));
+                new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, senderAddress)),
+                false);
         startSender(senderAddress);
     }
 
     private void startSender(String address) throws IOException {
         PeerDialer dialer = new PeerDialer(SENDER_ADDRESS, tls, Map.of(PEER_ADDRESS, receiver.address));
-        sender = new StubServer(address, tls::getServerContext, dialer);
+        sender = new StubServer(address, tls::getServerContext, dialer, true);
     }
 
     @AfterEach
@@ -107,7 +108,7 @@ class PeerNetworkTest {
             return getTotal(receiver, "received_frames") >= 2 && getTotal(sender, "dropped_frames") > 50;
         });
 
-        assertThat(getTotal(receiver, "received_frame_bytes")).isLessThan(2 * PeerConnection.MAX_QUEUED_BULK_BYTES);
+        assertThat(getTotal(receiver, "received_frame_bytes")).isLessThan(2 * PeerConnection.MAX_QUEUED_BYTES);
         assertThat(getTotal(sender, "sent_frames")).isLessThan(25);
         long sentCount = getTotal(sender, "sent_frames");
         sendFrame(Lane.CONTROL, createFrame(42).build());
@@ -172,6 +173,21 @@ class PeerNetworkTest {
 
         assertThat(getTotal(receiver, "failed_peer_connections")).isZero();
         released.countDown();
+    }
+
+    @Test
+    void returnsFramesFromALiveThread() throws Exception {
+        receiver.close();
+        receiver = new StubServer(
+                receiver.address,
+                tls::getServerContext,
+                new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, "")),
+                true);
+        openLiveStream();
+
+        returnFrame(createFrame(7).build());
+
+        assertThat(takeNext(sender.frames).getSyncedSequence()).isEqualTo(7);
     }
 
     @Test

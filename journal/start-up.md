@@ -25,6 +25,9 @@ exclude: a disk runs on another host, is rolled back to the moment at which it l
 My first version kept an old proof during a resync. The node votes for about a second before it has a new one, so a second rollback, to the disk that the
 old proof attested, passed. A review found that; the proof is now erased first.
 
+I also thought that a kill between an incarnation's first batch and its proof was too rare to matter. Two seeds of 30,000 hit it, and a mere crash then
+needed as many peers as a reboot. The earlier proof now counts if each later incarnation wrote only that batch.
+
 ## Without a proof
 
 Comparing WAL sequences shows only what the answering peers have seen. The leader may be the only one that saw the vote.

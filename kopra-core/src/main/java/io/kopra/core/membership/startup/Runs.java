@@ -73,7 +73,14 @@ public final class Runs {
         if (provenRunId == runIds.getLast()) {
             return provenSequence <= lastSequence ? ProofResult.INTACT : ProofResult.BEHIND;
         }
-        return runIds.contains(provenRunId) || runIds.size() == MAX_RUNS ? ProofResult.UNKNOWN : ProofResult.BEHIND;
+        // A kill may come between the one batch that starts an incarnation and its proof. Such incarnations cast no
+        // vote.
+        int index = runIds.indexOf(provenRunId);
+        long provenRunEnd = own.getRuns(index + 1).getPreviousSequence();
+        if (index >= 0 && provenSequence <= provenRunEnd && lastSequence - provenRunEnd == runIds.size() - 1 - index) {
+            return ProofResult.INTACT;
+        }
+        return index >= 0 || runIds.size() == MAX_RUNS ? ProofResult.UNKNOWN : ProofResult.BEHIND;
     }
 
     static PeerRecord findPeerRecord(NodeRecord own, int memberId) {

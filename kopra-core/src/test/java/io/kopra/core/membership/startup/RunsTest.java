@@ -56,6 +56,14 @@ class RunsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"101, 100, INTACT", "101, 101, UNKNOWN", "102, 100, UNKNOWN"})
+    void trustsAnEarlierProofIfLaterIncarnationsOnlySavedThemselves(
+            long lastSequence, long provenSequence, Runs.ProofResult expected) {
+        assertThat(Runs.checkProof(OWN_RECORD, lastSequence, 55, provenSequence))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @CsvSource({"2, true", "3, false"})
     void findsALossIfAMapMakesTheMemberAVoterWithoutItsCopy(long copiedJoinEpoch, boolean isLoss) {
         ShardMap voting = ShardMap.newBuilder()

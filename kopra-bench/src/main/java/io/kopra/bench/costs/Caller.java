@@ -88,6 +88,7 @@ record Caller(
         Response response = KopraGrpc.newBlockingStub(channel)
                 .withDeadlineAfter(TIMEOUT)
                 .execute(request.setGroupId(groupId)
+                        .setSentNanos(System.nanoTime())
                         .setTimeoutMillis((int) TIMEOUT.toMillis())
                         .build());
         if (response.hasError()) {

@@ -68,6 +68,9 @@ public final class StubServer implements AutoCloseable {
     public final EventLoopGroup clientThreads = Channels.createEventLoops("test-client", 1);
     private final List<ManagedChannel> channels = new ArrayList<>();
 
+    /** Unlimited by default, so that a pause of the test machine refuses no request. */
+    public volatile long maxQueuedNanos = Long.MAX_VALUE;
+
     public StubServer(String address, Supplier<SslContext> sslContext) throws IOException {
         this(address, sslContext, new PeerDialer(address, null, Map.of()), false);
     }
@@ -91,7 +94,8 @@ public final class StubServer implements AutoCloseable {
         this.address = address;
         ioThreads = new IoThreads(1, hasLiveThread);
         reactor = new Reactor(Duration.ofMillis(1), failures::add);
-        requests = new RequestQueue(reactor, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()));
+        requests = new RequestQueue(
+                reactor, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()), () -> maxQueuedNanos);
         ShardMap shardMap = ShardMap.newBuilder()
                 .setClusterId(CLUSTER_ID)
                 .setVersion(SHARD_MAP_VERSION)

@@ -1,9 +1,9 @@
 package io.kopra.server.procedure;
 
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.ManagementFactory;
 import io.kopra.api.Procedure;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;

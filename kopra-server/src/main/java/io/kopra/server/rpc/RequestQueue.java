@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admission control for client requests. Those that an I/O thread has read wait here for the event loop. */
@@ -32,7 +33,7 @@ public final class RequestQueue {
     private static final RequestError QUEUE_FULL = KopraException.createNodeOverloadError(
             "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
     /** A request that has waited this long for the event loop is refused, which costs far less than serving it. */
-    static final long MAX_QUEUED_NANOS = Duration.ofMillis(250).toNanos();
+    public static final long MAX_QUEUED_NANOS = Duration.ofMillis(250).toNanos();
 
     private static final RequestError QUEUE_SLOW = KopraException.createNodeOverloadError(
             "The request waited over " + MAX_QUEUED_NANOS / 1_000_000 + " ms in the node's queue");
@@ -52,6 +53,7 @@ public final class RequestQueue {
     /** Has a limit of its own, so that large requests cannot cause the refusal of small ones. */
     private final AtomicLong liveQueuedBytes = new AtomicLong();
 
+    private final LongSupplier maxQueuedNanos;
     private volatile boolean isDraining;
 
     /** How long the last request from an I/O thread waited for the event loop. */
@@ -63,7 +65,12 @@ public final class RequestQueue {
     private @Nullable CountDownLatch drainedLatch;
 
     /** {@code callHandler} runs on the event loop, and responds exactly once, on the event loop. */
-    public RequestQueue(Reactor reactor, BiConsumer<Call, Consumer<Response>> callHandler, RequestMetrics metrics) {
+    public RequestQueue(
+            Reactor reactor,
+            BiConsumer<Call, Consumer<Response>> callHandler,
+            RequestMetrics metrics,
+            LongSupplier maxQueuedNanos) {
+        this.maxQueuedNanos = maxQueuedNanos;
         this.reactor = reactor;
         this.callHandler = callHandler;
         this.metrics = metrics;
@@ -178,7 +185,7 @@ public final class RequestQueue {
                 if (!isOnLoop) {
                     lastWaitNanos = waitNanos;
                 }
-                eventCalls.forEach(waitNanos < MAX_QUEUED_NANOS ? this::runCall : this::refuseCall);
+                eventCalls.forEach(waitNanos < maxQueuedNanos.getAsLong() ? this::runCall : this::refuseCall);
                 ownQueuedBytes.addAndGet(-eventBytes);
             });
         }

@@ -90,6 +90,7 @@ class ClientStreamTest {
 
     @Test
     void refusesARequestThatWaitedTooLongBehindAnotherClient() throws Exception {
+        server.maxQueuedNanos = RequestQueue.MAX_QUEUED_NANOS;
         TestStream other = openStream(StreamKind.STREAM_KIND_CLIENT);
         server.callHandler = (call, onResponse) -> {
             Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(RequestQueue.MAX_QUEUED_NANOS));

@@ -177,6 +177,7 @@ class KopraServiceTest {
 
     @Test
     void refusesARequestThatWaitedTooLongButNotAWatch() throws Exception {
+        server.maxQueuedNanos = RequestQueue.MAX_QUEUED_NANOS;
         CountDownLatch released = server.blockLoop();
         var stream = stub.executeBatches();
         stream.write(createBatch(1, 1).toBuilder().addRequests(createWatch(0)).build());
@@ -194,6 +195,7 @@ class KopraServiceTest {
 
     @Test
     void refusesUnaryCallsUnreadWhileTheLoopIsBehindAndThenRecovers() throws Exception {
+        server.maxQueuedNanos = RequestQueue.MAX_QUEUED_NANOS;
         CountDownLatch started = new CountDownLatch(1);
         CountDownLatch finished = new CountDownLatch(1);
         var defaultHandler = server.callHandler;

@@ -296,3 +296,146 @@ young collections on these machines took 55 to 77 ms; with more machines, more o
 
 Under overload, a closed loop of retries took a leader's whole CPU, at 16 refusals for each commit. In an open loop, one slow
 node of 50 reached 10 s latencies, because clients retry `OVERLOADED` until their timeout. The client has no window for each node.
+
+## The runs of release 0.1.0
+
+### Method
+
+The servers were AMD EPYC virtual machines with 4 GiB for each core, in five sites at the default round trips, with TLS and
+fsync on. Generators had machines of their own, with two to eight cores, and ran as in [large runs](../docs/benchmarks.md#large-runs).
+Every run verified its answers. Figures are single runs unless several are given.
+Each section names its build. Only [one comparison](#the-current-transport-on-25-two-core-servers), the
+[five one-core servers](#one-core-servers) and the [100 processes](#100-processes-on-one-machine) have the current transport.
+
+- The machines' traffic passes through tunnels that use their own cores, 0.5 to 1 core on each server. So a machine's
+  CPU use is given beside its server's.
+- Speed differs by up to a factor of two between machines, and changes from minute to minute.
+- The runs on 40 million groups used `--median-messages 1` to fit the disks, and ZGC in the servers, which is not the
+  default. G1 paused for 20 to 80 ms on these machines.
+
+### The peak: `mail` on 40 million groups
+
+The 40 million groups ran on build 56c7147.
+
+| Servers | Load | Rate | Length | In budget | Failed | Cores for each server: process, machine |
+|---|---|---|---|---|---|---|
+| 50 with four cores | 6.4 minutes | 300,000 | 15 minutes | 95.1% | 4,419 of 270 million | 1.2, 2.2 |
+| 50 with two cores | 16 minutes | 50,000 | 15 minutes | 98.4% | 0 | 0.5, 1.1 |
+| The same | | 300,000 | 45 s | 53% | 1.7% | 1.0, 1.7 |
+
+The highest rate at which 50 two-core servers kept 99% was 37,500 a second: 99.6% for 50 s on 1.25 million groups. Writes miss
+first. One passes through three to five nodes, and has 25 ms for all of them.
+
+### A site is cut off for ten minutes
+
+The four-core cluster continued from its peak run, at the same rate, with `calendar` and a
+[recorded history](../docs/testing.md) beside it. Nine in ten of the site's users moved to its neighbor.
+
+| Measure | Result | Target |
+|---|---|---|
+| History | 294,142 operations, no violation | Met |
+| Stall | 2.8 s at most before refusals began; then 9,028 requests failed with `OVERLOADED` within 4 s | 3 s: missed |
+| During the cut | 80% in budget; 0.06% failed | 99%: missed |
+| Catch-up | 12.3 million groups repaired in 275 s, when the run ended with some still lagging | 8 million in 180 s: missed |
+| During the catch-up | 79% in budget; 0.23% failed | 99%: missed |
+| `calendar`, 500 bookings and 500 reads a second | 96.6% in budget; 80 of 900,000 failed | |
+
+The client of this run gave up on an overloaded node after 1 s. It now waits for half of a call's timeout; the run was not
+repeated with that.
+
+### From 5 to 50 two-core servers
+
+Build 56c7147 up to 25 servers, and 48b333e at 50. `mail` with 100,000 groups for each server, for 40 to 50 s after the JIT compiler had settled.
+
+| Servers | In budget at 1,000 a second for each | At 3,000 | Per server core-second at 3,000 | Cores at 3,000: process, machine |
+|---|---|---|---|---|
+| 5 | 99.5, 99.8% | 87, 96% | 3,860, 4,160 | 0.72, 1.39 |
+| 10 | 99.6, 99.6% | 92, 97% | 4,070, 4,500 | 0.67, 1.32 |
+| 25 | 99.4% | 95% | 4,290 | 0.70, 1.35 |
+| 50 | See the peak | 76% | 4,500 | 0.67, 1.40 |
+
+Throughput per core at 50 is 108% of the better run at 5, against a target of 85%. The 50 ran a later build, and smaller
+mailboxes. The tail grows with the cluster, because a commit waits for the slowest of three machines.
+
+### The current transport on 25 two-core servers
+
+Build 9421d41 sends up to a quarter fewer packets than 879dd19. They took turns on the same machines, with `mail` on 300,000 groups for
+30 s. These machines were slower than those above: no rate kept 99%.
+
+| Rate for each server | In budget: 879dd19 | 9421d41 | Machine's cores: 879dd19 | 9421d41 |
+|---|---|---|---|---|
+| 1,000 | 97.3% | 96.6% | 1.05 | 1.01 |
+| 2,000 | 92.8% | 95.2% | 1.22 | 1.19 |
+| 4,000 | 66.8% | 81.1% | 1.54 | 1.40 |
+| 6,000, as at the peak | 61.9%; 0.39% failed | 68.8%; 0.08% failed | 1.57 | 1.52 |
+
+### One-core servers
+
+**250 one-core machines missed the budget:** on build d4cacb9, `mail` at 10,000 a second kept 88.7 and 89.9%. `fanout` met it, with
+a delivery p99 of 967 ms. That run has not been repeated.
+
+Five such servers at the same rate, 40 a second each, keep 99% from about 90 s after their start. Before that, the JIT compiler takes
+up to a third of the only core, and writes miss. Build 4527150, with the measured time starting 25 to 40 s after the nodes:
+
+| Rate for each server | Nodes | Measured time | In budget, each run |
+|---|---|---|---|
+| 40 | Cold, 1,000 groups | 45 s | 92.5, 96.1, 97.0, 96.8% |
+| 40 | Cold, 5,000 groups | 150 s | 99.5, 98.1%; 99.7, 99.3% without the first 45 s |
+| 40 | The same with [`create-cache --nodes`](../docs/cli.md#caches-for-the-jvm) | 150 s | 99.6%; 99.9% without the first 45 s |
+| 200 | Cold, 1,000 groups | 45 s | 72.0% |
+| 200 | After five minutes at 40 | 30 s | 98.0% |
+
+Give a node two cores or more. On one core, create the cache: a cold node's event loop then needs a third less CPU time.
+Do not lower the compiler's priority (`-XX:CompilerThreadPriority=19`): a saturated node then stays uncompiled, and refuses requests.
+
+### Other runs
+
+Build 48b333e for the power losses and the 1,000 processes, and d4cacb9 for `mail-write`.
+
+| Run | Result | Target |
+|---|---|---|
+| 50 two-core servers, 5 million groups, `mail` at 25,000 a second; 8 power losses and one destroyed machine in 130 s | No failed request, and no violation in 83,366 recorded operations. Fully replicated about 90 s after an empty node started at the lost address | Met |
+| `mail-write` offered at 300,000 a second for 2 minutes, 50 four-core servers | 281,000 commits a second on 93 server cores (141 with the tunnels); 6% failed, 2% in budget | 300,000: missed |
+| 1,000 processes on 50 four-core machines | Initialized 65 s after their start, and fully replicated by 110 s. `mail` at 5,000 a second, 57% in budget. A site cut stalled requests for 4.3 s and failed none | Met |
+| The same, `kopra status` | 4.1 s, with the start of its JVM and 1,000 TLS handshakes. The [current command](cold-start.md) has not run at this size | 2 s: missed |
+
+### 100 processes on one machine
+
+Build a8d266a with a trained cache and `--node-memory 400`, on 28 vCPUs. `mail` ran twice at 1,000 a second on 10,000 groups, for 120 s after 30 s
+of warm-up.
+
+| Measure | Result | Target |
+|---|---|---|
+| `kopra cluster start` | 27 s | |
+| `mail` in budget | 99.94% on 9.9 cores, then 100.00% on 7.6 | 99%: met |
+| Idle after that, three periods of 30 s | 1.71, 1.69, 1.76 cores | 2: met |
+| `kopra status` from a checkout, with no cache for commands | 2.2 to 2.3 s | |
+
+## 25 four-core servers after the new data path, store and takeover
+
+docs/scale.md has the results. **I expected the three to add up to the budget at the peak. They gave about 12% less CPU and no better share**: 0.1.0 had
+8,460 per core-second and 90.5% with a trained cache, on other machines. With site c dark, 0.1.0 had 45 to 64% and 1.1 million failures; now it is 54% and 1.36 million, most of them after the heal.
+
+Shares of all samples of the 25 servers, healthy, at 71d520a:
+
+| Thread | Share | Of which in the kernel | Largest parts |
+|---|---|---|---|
+| Event loop | 60% | 15 | Sending to clients 4.5 and to peers 3.2, receiving 2.9, polling 2.6, finding replicas and headers 4.3 |
+| Workers | 12% | 3 | Parking 1.9; the mail procedures' own parsing 1.4 |
+| Checkpoint | 9% | 3 | |
+| WAL | 9% | 7 | A write and a sync in every iteration |
+| Store apply | 7% | 2 | |
+
+Over all threads, the memtable's skip list is 8%, the block cache's look-up 3.3%, and zeroing new native blocks 2.1%. Those are the next things to remove: a hash index by
+group in place of the one skip list, and reused blocks. With site c dark, the loops of b, its successor, were saturated and had the same flat profile. A commit then needs b's vote at most homes,
+so every home's writes miss their budget. **The successor needs twice its healthy capacity, and has about 1.3 times.** Dividing a dark site's groups between both of their other full sites, or a second loop, would lift that; neither was tried.
+
+| Trial, one run each | Per core-second | In budget, all and writes |
+|---|---|---|
+| Five servers at 60,000 a second, d36893c | 8,627 | 90.0%, 59% |
+| The same, new transport and protocol path, old store (6f0e0e8) | 8,555 | 90.6%, 54% |
+| The same at 13e6a8f, with a 2.5 ms interval and two arrival threads | 9,501 | 94.0%, 67% |
+| 25 servers with a 2.5 ms interval, 90 s after a kill of all nodes | 6,660 | 65%, 18%; 9,527 failed |
+| The same, two minutes later | 8,665 | 77%, 28% |
+
+The last two do not test the interval. I had restarted the nodes to change it, and they were still loading headers, filling their caches and compiling. They do show that a restarted cluster cannot take the peak for minutes.

@@ -269,3 +269,18 @@ copying, so keep transactions near 1 MiB where other groups' latency matters.
 In another run, on all 32 vCPUs, `kopra group set-placement --home d --full-sites c,d,e` moved the 2 GB group from a, b and c, and it accepted writes
 throughout. The new home had the rows after about 80 s (25 MB/s), and the other new site after about 100 s. `bench mail --rate
 1000` beside it had 98.5% of its transactions in budget, and a p99 of 16 ms for home reads.
+
+## Single operations on 0.2.0, before and after the pacing of large commits
+
+Two single runs of `bench-costs`, on six vCPUs of a machine whose load average reached 87 to 100 from other work. They were not alternated.
+The ranges are of the medians of six series.
+
+| | 4b6b6bc | a601873, which [paces large commits](workload-isolation.md) |
+|---|---|---|
+| Commit 16 MiB | 193 to 313 ms | 338 to 3,626 ms |
+| Commit 100,000 rows | 141 to 314 ms | 320 to 1,032 ms; the slowest 3,534 |
+| Slowest commit of another group beside 16 MiB | 61 to 104 ms | 65 to 98 ms |
+| Unary get | 44 ms: the benchmark sent no `sent_nanos` | 0.7 to 1.5 ms |
+
+The slowest times equal a commit plus the longest pause, 0.2 s for each MB. Probably the host made the other writes late, so the pause gained
+them nothing. It was not repeated on an idle machine.

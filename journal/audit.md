@@ -299,3 +299,63 @@ reads in the upgrades. On the separate machines, `MAJORITY` again covers only th
 
 I ran the first 24 campaigns four at a time on eight cores, which was too few. Nodes restarted slowly, so only 27% of the writes committed,
 and the 24 had only 45 disk and membership faults, each of which waits for the last one's repair. Eight more, on 26 cores, committed 56% and had 40.
+
+## The fifth audit
+
+By a fifth model, which wrote none of the product, after the transport, the row store, the start-up rule and the takeover were replaced. It wrote its own recorder and
+checker, which are not in the repository. [guarantees.md](../docs/guarantees.md#result) has the final totals.
+
+### The workload
+
+Each write appends a token to its group's log, and the token seeds puts, deletes, range deletes and messages. So the final log gives the rows at every position, and the checker
+compares each get, scan, watch and read of a transaction's own writes with a `TreeMap`. Keys reach 3,900 bytes and values 200 KB. One process records, so no clock offset enters.
+Each site has three clients: one that fails over, one that reaches only its own site, and one that is idle while a node is frozen. Each commit is followed at once by a current read
+at a random site. A preloaded library stops one node's monotonic clocks during a pause, or runs them 20 times too fast.
+
+### Findings
+
+None is a lost commit or a stale current read.
+
+| Finding | Result |
+|---|---|
+| Another program filled a disk for 20 s. Six minutes later the idle node still repeated one checkpoint, and logged nothing. Each retried flush queued a RocksDB job that failed and slept for a second, so its error recovery never ran. The only symptom was "change backlog" in `status` | Fixed in 7c13f4d. In the final run a node met `ENOSPC` in RocksDB again, and recovered |
+| After a power loss of all sites, with 23,000 groups, nodes resynced for 17 to 34 s with three sites, and 54 to 70 s or more with five | **Open.** ddfec28 halves it on one machine. On the separate machines, site a's nodes still took 20 s and 59 s; a slow disk and a second power loss overlapped the end of the 59. Round trips are thus not the only cost. It was not profiled, or tried with more groups |
+| A client that reached only its own site never used that site's node again after a rebuild: it kept the map in which the node was joining | Fixed in 68fe1b7 |
+| Two watches stayed silent for 22 s while shards moved. A node did not end the waiting watches of a shard that it had lost | Fixed in 552a218. The same seed then passed |
+| A node without the cluster's procedure jar refused 5 of 12 calls for good. A disk lost during a move of the map's shard stopped the cluster | Both known, and fixed in 770c294 and 601da2a. Both schedules now pass |
+| With five sites on an overloaded machine, `status` did not say "fully replicated" for 120 s under load, twice. One accept that is 500 ms late at any peer prevents it | **Open.** A rolling upgrade that waits for it would wait as long as the overload. In a run with one restart and no other fault, 15 of 23 samples said it |
+| `"x".repeat(2_000_000_000)` in a procedure, or `Runtime.halt` by reflection, kills one node for each new call. With nothing restarting them, the third call took the majority | The documented limit. A queued one became one dead letter |
+| A watch from position 0 returned a deleted value 56 times, straight after the deletion was acknowledged. The client tries every site after `POSITION_TOO_OLD`, and so finds a replica that has not applied the deletion | The promise was too wide, and is now narrower. A snapshot read shows the same rows. The check now runs once no replica lags, which is **weaker** |
+
+Two `REFUSAL` reports were my workload's error: after a refusal and an unknown `resolveCommit`, it sent the write again. It now only resolves. I asked for a second reader of both changes, and had no answer.
+
+After the first run on separate machines, the idle nodes' frames averaged 2.9 KB. I suspect fragmented term tables, and did not check.
+
+### Can it fail?
+
+| Broken rule | Reported |
+|---|---|
+| A voter accepts ballots of an old term | 1 lost commit, 1 lost message, 3 wrong reads |
+| A successor reads without a substitute's grants | 35 stale reads |
+| A read ignores the client's clock | 1 stale read, at the third attempt |
+| A node vouches for its own disk | The scripted schedule: a stale read and a second commit at one position. **Two random campaigns missed it,** and so did the schedule's variants with an inverted bit |
+| A backup has no cut | 12 lost messages, 14 with no sender |
+| A deletion keeps results | 46 results |
+| A filtered watch drops range deletes | 68 wrong states |
+| Positions do not jump after `node recover` | The scripted schedule: a write on an old base commits |
+| Transaction ids survive a restore | The scripted schedule: undone writes are reported as committed |
+
+The clock build passed twice because my fault did nothing: the node looks `clock_gettime` up through a library handle, which bypasses `LD_PRELOAD`, so the library now wraps `dlsym` too.
+I had first blamed the clients, which close a silent connection, and added the idle ones.
+
+### Schedules
+
+These passed on real processes at 3117b3f:
+
+- an old disk behind a partition, with and without a reboot;
+- old positions and watches after `node recover`, and old positions after a restore into another cluster;
+- resends after a restore and after a deletion, and a restore that is first tried with a client certificate;
+- beside `bench mail`: procedures that allocate, exit, loop, block or scan 500 MB; 128 scans of 100,000 rows; a streamed value of 100 MiB; abandoned read-only transactions;
+  certificates renewed 25 s before they expire; and 1,100 connections with 1,024 descriptors.
+
+Not run: load near the peak, unary calls at 2.5 times a node's capacity, replaced machines and wall-clock steps. The upgrade killed 0.1.0 during a partition under load, but did not count its undecided positions.

@@ -35,7 +35,7 @@ an idle 32-vCPU machine, three alternating runs of 8 s after a warm-up of 40 s. 
 | At 500 a second: write less Q, p50 ms | 2.4, 2.4, 3.0 | 2.1, 2.1, 2.2 |
 
 The two threads together cost 16% less, and the node 7% less. The same commit shortens the client's interval from 1.5 to 1 ms and removes the delay of responses;
-those were not timed apart. **The loop itself is a third busier**, so by itself this change lowers the rate at which a node saturates. I did not measure that rate.
+those were not timed apart. **The loop itself is a third busier**, so by itself this change lowers the rate at which a node saturates. "The peak regressed" below has that rate.
 
 **My wrong guess** was that most of the I/O thread was gRPC. Over half of its time moved with the sockets. In profiles on a busy machine at 30,000 a second, `send`
 had 15 to 21% of the loop, TLS 7 to 9%, waking other threads 5%, and `epoll` with `recv` 3 to 5%. On loopback a `send` includes the receiver's TCP and its wake-up.
@@ -84,3 +84,28 @@ servers 4.94 against 4.25 cores. `send` was a quarter of the loop. Only 14% of t
 The generator is the limit of this measurement. Each client has a thread and about 5 MB of heap, and young collections paused it for 115 to 240 ms. With a pre-touched heap at 15,000 a second,
 95.6% were in budget, nearly all misses fell in one second, at every site alike, and the servers used no more CPU than in the colder batched run before it. At 80,000 a second on the idle machine,
 with two arrival threads and clients that connected during the run, none was in budget while the loops were at 55 to 80%. That run was not repeated.
+
+## The peak regressed, and large machines got a thread back
+
+With cached reads and the group store also on the loop, every loop was at 85% at 100,000 a second; d36893c had held 130,000. In a profile of site c, socket output had 15%, reads of the store 13%,
+finding replicas 10% and socket input about 10%. I had assumed that the flush's fixed costs would shrink enough near saturation, and should have measured the peak before landing.
+
+One run for each row on the idle machine, with 100,000 groups and a warm-up of 25 s. The interval changed every 5 s, and each had two turns. Cells are the servers' cores without the
+compiler, then the mean share of writes in budget.
+
+| Rate | Live lanes and clients' streams | 1 ms | 2 ms | 3 ms |
+|---|---|---|---|---|
+| 100,000 | On the loop | 7.8, 7.1; 98% | 6.5, 6.4; 98% | 7.2, 5.3; 78% |
+| 100,000 | On another thread | 7.9, 8.0; 98% | 6.4, 7.0; 99% | 6.8, 5.8; 95% |
+| 130,000 | On the loop | 9.4, 7.6; 59% | 7.6, 8.9; 28% | 8.6, 8.2; 23% |
+| 130,000 | On another thread | 9.7, 8.6; 84% | 7.7, 8.4; 87% | 8.5, 8.3; 59% |
+| 160,000 | On the loop | 8.6, 8.9; 44% | 8.1, 7.9; 36% | 8.4, 8.1; 21% |
+| 160,000 | On another thread | 9.0, 9.0; 84% | 8.5, 9.1; 77% | 7.3, 7.7; 71% |
+
+The second thread costs up to 7% more CPU, and takes a quarter off the loop. So a node with eight or more processors now has one, `kopra-live`; smaller nodes run to completion. The threshold
+is a guess. It is apart from the I/O thread, and its requests have their own queue limit, so that gRPC and large requests delay neither.
+
+The interval stays at 1 ms. At 100,000 a second 2 ms saves a seventh of the CPU with no loss, but at higher rates its best seconds were worse, and it would slow every closed-loop client. An interval that
+grows with the load was not built, and is the next thing to try. The table is noisy: CPU differs by up to two cores between a setting's two turns.
+
+In the final alternation (docs/performance.md), two of the new build's three runs at 120,000 a second had a home read p99 of 19 and 39 ms, against 10 ms for d36893c and 7 ms in the third. I did not find the cause.

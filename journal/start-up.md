@@ -102,3 +102,26 @@ a few hundred.
 
 That reboot was mostly round trips: 4,096 shards, 64 at a time. On small virtual machines it took 22 to 70 s or more. A resync now runs 512 copies at a time.
 With 10,000 groups on the same busy machine, one run each, the reboot of all five went from 11 to 14 s to 5 to 7 s.
+
+## Seed 9053386: an error in the checker
+
+One of 100,000 seeds at 3117b3f reported `agreement`. Leader a's disk finished the sync of its own accept of position 12, and 54 us later, before the
+event loop had heard of that sync, a was killed and the frame damaged. Its proof rightly ended at the batch before, so it started with no resync. To the node this is a
+torn write. c accepted 12 three milliseconds after the loss, and the checker added a's erased vote to c's and called 12 chosen. No node counted that vote, 12 was never on two
+disks at once, and it was never committed, acknowledged or read. Round 3 then replaced it.
+
+The checker now withdraws at the rollback a member's lost votes for its own ballots, which only the stopped process could have counted. Its votes for other
+ballots stay until it acts again, since a leader may still count them. The product, the seed and the faults are unchanged. Had c accepted within those 54 us, the checker would still
+report it; that would be the same false report.
+
+## The cost of the fixes for wrong answers
+
+d36893c against 5104ccd, which has this rule, the two clocks, the position and backup fixes, and also the memory reservations and procedure supervision. Five eight-core machines each ran a whole local
+cluster four times in mirrored order: `mail` at 15,000 a second on 30,000 groups, 15 s after 45 s of warm-up.
+
+| Build | Transactions per core-second, two runs on each machine | Mean | Median |
+|---|---|---|---|
+| d36893c | 3,966, 3,747; 3,843, 4,250; 3,810, 3,843; 3,521, 3,583; 3,561, 3,530 | 3,765 | 3,779 |
+| 5104ccd | 3,850, 4,856; 3,833, 4,012; 3,681, 3,735; 3,417, 3,326; 3,276, 3,443 | 3,743 | 3,708 |
+
+That is 0.6% more CPU by the means and 1.9% by the medians. One fast run helps both: on the other four machines it is 3.2 to 5.5%. So the limit of 3% is not shown to hold, and the fixes were not timed apart from the rest.

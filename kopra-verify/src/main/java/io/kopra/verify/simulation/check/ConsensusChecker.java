@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -271,6 +272,8 @@ final class ConsensusChecker {
             restored.mayLackVotes = true;
             voters.put(memberId, restored);
             lostImages.clear();
+            // Only the stopped process could count its votes for its own ballots, so they choose nothing more.
+            withdrawVotes(memberId, ballot -> ballot.getMemberId() == memberId);
         }
     }
 
@@ -279,10 +282,19 @@ final class ConsensusChecker {
         VoterImage voter = getVoter(memberId);
         if (voter.mayLackVotes) {
             voter.mayLackVotes = false;
-            votesByBallot.forEach((ballot, votes) -> votes.positions
-                    .getOrDefault(memberId, new HashMap<>())
-                    .replaceAll((_, position) -> voter.computeHeldPosition(ballot, position)));
+            withdrawVotes(memberId, _ -> true);
         }
+    }
+
+    private void withdrawVotes(int memberId, Predicate<Ballot> ballotFilter) {
+        VoterImage voter = getVoter(memberId);
+        votesByBallot.forEach((ballot, votes) -> {
+            if (ballotFilter.test(ballot)) {
+                votes.positions
+                        .getOrDefault(memberId, new HashMap<>())
+                        .replaceAll((_, position) -> voter.computeHeldPosition(ballot, position));
+            }
+        });
     }
 
     void recordAlteredRows(int memberId) {

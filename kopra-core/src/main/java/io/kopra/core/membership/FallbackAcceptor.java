@@ -32,11 +32,13 @@ final class FallbackAcceptor {
 
     private final NodeContext context;
     private final MembershipSender sender;
+    private final MapStore store;
     private FallbackState state;
 
-    FallbackAcceptor(NodeContext context, MembershipSender sender) {
+    FallbackAcceptor(NodeContext context, MembershipSender sender, MapStore store) {
         this.context = context;
         this.sender = sender;
+        this.store = store;
         try (StoreSnapshot snapshot = context.runtime().environment().storage().acquireSnapshot()) {
             ByteString stored = snapshot.getValue(Table.METADATA, StoreKeys.MAP_FALLBACK);
             state = StoredMessages.parseMessage(
@@ -71,11 +73,17 @@ final class FallbackAcceptor {
                     context.runtime()
                             .queryStore(
                                     snapshot -> describeLog(image, snapshot).setState(savedState),
-                                    reply -> sender.sendMessage(
-                                            proposerId,
-                                            Lane.CONTROL,
-                                            MembershipMessage.newBuilder().setFallbackReply(reply)));
+                                    reply -> sendReply(proposerId, reply.build()));
                 }));
+    }
+
+    /** Also publishes a committed map, because the only node that adopted it may have lost its disk. */
+    private void sendReply(int proposerId, FallbackReply reply) {
+        sender.sendMessage(
+                proposerId, Lane.CONTROL, MembershipMessage.newBuilder().setFallbackReply(reply));
+        if (reply.getIsLoggedMapCommitted()) {
+            context.runtime().timers().scheduleAfter(0, () -> store.publishMap(reply.getLoggedMap()));
+        }
     }
 
     /** Raises this node's promise and accepted map to those of {@code other}, which a resync takes from other sources. */

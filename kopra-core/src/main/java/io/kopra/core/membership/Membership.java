@@ -65,7 +65,7 @@ public final class Membership {
         MapStore store = new MapStore(context, host);
         controller = new Controller(context, store, this::sendMessage);
         copier = new ShardCopier(context, clocks, this::sendMessage, changeLog, recovered.copiedJoinEpochs());
-        fallbackAcceptor = new FallbackAcceptor(context, this::sendMessage);
+        fallbackAcceptor = new FallbackAcceptor(context, this::sendMessage, store);
         fallbackProposer = new FallbackProposer(context, this::sendMessage, fallbackAcceptor, copier, store);
         source = new CopySource(context, this::sendMessage, maxLeaseNanos, this::createSummary);
         cleaner = new ShardCleaner(context, recovered);

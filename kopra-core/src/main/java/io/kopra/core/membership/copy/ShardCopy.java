@@ -135,10 +135,12 @@ final class ShardCopy {
                         copier.sendRequest(memberId, createRequest(memberId).setListHeaders(list)));
     }
 
+    /** A former voter that rejoins after a cancelled move holds its site's votes, so its own listing counts too. */
     private List<Integer> listUnansweredSources() {
+        boolean mayListOwnData = resync == null && !getRecord().getIsRecovering();
         return (resync == null ? ShardRecords.streamCopySourceIds(getRecord()) : resync.streamSourceIds(shard))
                 .filter(memberId -> !listingsByMemberId.containsKey(memberId)
-                        && memberId != context.topology().getMemberId())
+                        && (mayListOwnData || memberId != context.topology().getMemberId()))
                 .boxed()
                 .toList();
     }

@@ -31,3 +31,12 @@ A node that was added without `procedure_jars` led a third of the groups, and re
 
 Bare nodes in most sites would become that majority, so the controller starts no planned move that leaves a procedure to a minority. If only a bare node can lead a group,
 it answers such a call with `UNAVAILABLE`. `status` names every difference, but stays "fully replicated", which a rolling change waits for between nodes.
+
+## Two blocked joins in 100,000 seeds
+
+In both, a majority of the sites had their data. Each passes with its fix and the same faults; neither has a scripted test.
+
+| Seed at 3117b3f | Cause | Fix |
+|---|---|---|
+| 9048735 | A former voter rejoined its shard after a cancelled move, another disk was lost, and it did not count itself as a source | It lists its own replicas, except in a resync or a recovery |
+| 9065442 | A committed map was saved only by a node that then lost its disk | A source publishes the committed map in its log |

@@ -328,8 +328,10 @@ class SingleSiteTest {
         }
         NodeConfig otherConfig = NodeConfig.loadFile(otherCluster.getNodeConfigFile("a1"));
         Path mixedConfigFile = directory.resolve("mixed.yaml");
-        NodeConfig.newBuilder(
-                        "a1", cluster.getAddress(cluster.getNodes().getFirst()), otherCluster.getDataDirectory("a1"))
+        // The address on which the node listens: an earlier one is free, so the other cluster may have taken it.
+        String address =
+                NodeConfig.loadFile(cluster.getNodeConfigFile("a1")).network().listenAddress();
+        NodeConfig.newBuilder("a1", address, otherCluster.getDataDirectory("a1"))
                 .setListenAddress(otherConfig.network().listenAddress())
                 .setTls(NodeConfig.loadFile(cluster.getNodeConfigFile("a1"))
                         .network()

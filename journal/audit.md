@@ -359,3 +359,10 @@ These passed on real processes at 3117b3f:
   certificates renewed 25 s before they expire; and 1,100 connections with 1,024 descriptors.
 
 Not run: load near the peak, unary calls at 2.5 times a node's capacity, replaced machines and wall-clock steps. The upgrade killed 0.1.0 during a partition under load, but did not count its undecided positions.
+
+## After the last fix
+
+efed7c9 came after the runs above. A second auditor read it and found it safe: a member's own listing passes the same checks of its disk and epoch as a peer's. The same
+recorder and checker then ran on 1ad43e4 with three sites: 146,590 operations, two drains with reboots, a wipe and three rollbacks, and no violation. Only the last
+two rollbacks struck under load, because the other campaigns waited for `status` to report full replication, which it did only once the load had ended. That delay is
+not explained. Nothing shows that these runs reached the two new paths.

@@ -320,7 +320,7 @@ final class BackupSimulation {
             }
             cluster.getScheduler().runFor(leaseNanos / 4);
             if (attemptCount == MAX_ATTEMPTS / 2) {
-                // The faults have ended. A disk that was lost during a move may need the operator's recovery.
+                // The faults have ended. A disk that was lost during a move may still be rebuilding.
                 new MembershipChecker(cluster).awaitSettledMap();
             }
         }

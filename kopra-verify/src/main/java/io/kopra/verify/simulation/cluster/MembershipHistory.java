@@ -40,11 +40,6 @@ public final class MembershipHistory {
         return requireNonNull(mapsByVersion.lastEntry()).getValue();
     }
 
-    /** Returns the newest recorded map whose version is at most {@code version}. */
-    public ShardMap getMap(long version) {
-        return requireNonNull(mapsByVersion.floorEntry(version)).getValue();
-    }
-
     void recordLoss(int memberId, int site) {
         lostMemberSites.put(memberId, site);
     }

@@ -16,7 +16,7 @@
     <module>kopra-server</module>
     <module>kopra-mail</module>
     <module>kopra-bench</module>
-    <module>kopra-verify</module>
+    <module>kopra-testkit</module>
     <module>kopra-cli</module>
   </modules>
 

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-bench</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.kopra</groupId><artifactId>kopra-verify</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-testkit</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>

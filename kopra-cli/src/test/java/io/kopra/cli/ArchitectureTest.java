@@ -42,7 +42,7 @@ class ArchitectureTest {
     void modulesDependInOneDirection() {
         var architecture = Architectures.layeredArchitecture().consideringOnlyDependenciesInLayers();
         for (String module :
-                List.of("api", "client", "backup", "mail", "core", "storage", "server", "bench", "verify", "cli")) {
+                List.of("api", "client", "backup", "mail", "core", "storage", "server", "bench", "testkit", "cli")) {
             architecture = architecture.layer(module).definedBy("io.kopra." + module + "..");
         }
         architecture

@@ -2,10 +2,10 @@ package io.kopra.cli.campaign;
 
 import io.kopra.cli.cluster.LocalCluster;
 import io.kopra.client.AdminClient;
-import io.kopra.verify.history.HistoryFile;
-import io.kopra.verify.history.record.Groups;
-import io.kopra.verify.history.record.Recorder;
-import io.kopra.verify.history.record.Tasks;
+import io.kopra.testkit.history.HistoryFile;
+import io.kopra.testkit.history.record.Groups;
+import io.kopra.testkit.history.record.Recorder;
+import io.kopra.testkit.history.record.Tasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;

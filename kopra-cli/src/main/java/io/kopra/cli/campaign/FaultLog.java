@@ -1,9 +1,9 @@
 package io.kopra.cli.campaign;
 
-import io.kopra.verify.history.Event.Failure;
-import io.kopra.verify.history.Event.Fault;
-import io.kopra.verify.history.Guarantee;
-import io.kopra.verify.history.HistoryFile;
+import io.kopra.testkit.history.Event.Failure;
+import io.kopra.testkit.history.Event.Fault;
+import io.kopra.testkit.history.Guarantee;
+import io.kopra.testkit.history.HistoryFile;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CountDownLatch;

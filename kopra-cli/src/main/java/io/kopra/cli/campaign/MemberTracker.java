@@ -8,7 +8,7 @@ import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.client.AdminClient;
 import io.kopra.core.membership.ShardMaps;
-import io.kopra.verify.history.Guarantee;
+import io.kopra.testkit.history.Guarantee;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

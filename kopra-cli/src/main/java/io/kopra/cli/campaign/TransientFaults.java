@@ -5,7 +5,7 @@ import io.kopra.api.proto.DescribeReplicaRequest;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.cli.cluster.LocalNode;
 import io.kopra.client.AdminClient;
-import io.kopra.verify.history.record.Groups;
+import io.kopra.testkit.history.record.Groups;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.kopra.verify.history.record.Recorder;
+import io.kopra.testkit.history.record.Recorder;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 

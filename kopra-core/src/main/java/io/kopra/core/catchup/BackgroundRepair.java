@@ -1,12 +1,18 @@
 package io.kopra.core.catchup;
 
+import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.BacklogReader;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.WorkKind;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +39,13 @@ public final class BackgroundRepair {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final FailureDetector detector;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
     private final Repairer repairer;
     private final SnapshotReceiver snapshots;
     private final BacklogReader backlog;
@@ -51,20 +63,32 @@ public final class BackgroundRepair {
 
     /** {@code handlers} has an entry for each kind other than {@code BEHIND} and {@code TAIL}. */
     public BackgroundRepair(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            FailureDetector detector,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
             Repairer repairer,
             RepairPacer pacer,
             SnapshotReceiver snapshots,
             BacklogReader backlog,
             Map<WorkKind, Consumer<Replica>> handlers) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.detector = detector;
+        this.batches = batches;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
         this.repairer = repairer;
         this.snapshots = snapshots;
         this.backlog = backlog;
         this.handlers = handlers;
         this.pacer = pacer;
         for (WorkKind kind : WorkKind.values()) {
-            scans.put(kind, new WorkIndexScan(context.runtime(), kind));
+            scans.put(kind, new WorkIndexScan(runtime, kind));
         }
     }
 
@@ -73,25 +97,22 @@ public final class BackgroundRepair {
      * unprocessed change of a backlog counts as a group.
      */
     public long getLaggingGroupCount() {
-        return context.replicaLog().getBehindCount()
-                + backlog.countUnprocessedChanges()
-                + Math.max(tailCount, previousTailCount);
+        return replicaLog.getBehindCount() + backlog.countUnprocessedChanges() + Math.max(tailCount, previousTailCount);
     }
 
     /** Expires overdue repairs and starts due passes. Called once per tick. */
     public void resumeWork() {
         int inFlightCount = repairs.getGroupCount();
         repairs.visitStates((replica, repair) -> {
-            if (context.getNowNanos() - repair.startNanos
-                    >= context.getIntervals().getSettleNanos()) {
+            if (runtime.getNowNanos() - repair.startNanos >= runtime.intervals().getSettleNanos()) {
                 repairs.removeState(replica);
             }
         });
         pacer.recordTimeouts(inFlightCount - repairs.getGroupCount());
-        LateWrites totals = LateWrites.sumTotals(context);
+        LateWrites totals = LateWrites.sumTotals(runtime, topology);
         pacer.getRate().recordLateFraction(totals.computeLateFractionSince(lateWrites));
         lateWrites = totals;
-        int indexedKinds = context.replicas().pollIndexedKinds();
+        int indexedKinds = replicas.pollIndexedKinds();
         scans.forEach((kind, scan) -> {
             if (kind.isIn(indexedKinds)) {
                 scan.recordAddedKey();
@@ -107,7 +128,7 @@ public final class BackgroundRepair {
     }
 
     private void runStep() {
-        long startNanos = context.getNowNanos();
+        long startNanos = runtime.getNowNanos();
         pacer.addCredit(startNanos);
         pacer.getRate().recordStoreWait(measureStoreWaitNanos());
         boolean isBusy = countInFlight() >= RepairPacer.MIN_WINDOW;
@@ -121,13 +142,12 @@ public final class BackgroundRepair {
             pacer.chargeVisit();
             backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
         }
-        pacer.getRate().recordStep(startNanos, context.getNowNanos(), !pacer.hasBackgroundCredit());
+        pacer.getRate().recordStep(startNanos, runtime.getNowNanos(), !pacer.hasBackgroundCredit());
         isBusy |= !pacer.hasBackgroundCredit();
         isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
         if (isStepScheduled) {
-            Intervals intervals = context.getIntervals();
-            context.runtime()
-                    .timers()
+            Intervals intervals = runtime.intervals();
+            runtime.timers()
                     .scheduleAfter(isBusy ? intervals.getStepNanos() : intervals.getLingerNanos(), this::runStep);
         }
     }
@@ -136,10 +156,10 @@ public final class BackgroundRepair {
     private long measureStoreWaitNanos() {
         if (!isProbingStore && repairs.getGroupCount() > 0) {
             isProbingStore = true;
-            probeStartNanos = context.getNowNanos();
-            context.batches().runAfterWrite(() -> isProbingStore = false);
+            probeStartNanos = runtime.getNowNanos();
+            batches.runAfterWrite(() -> isProbingStore = false);
         }
-        return isProbingStore ? context.getNowNanos() - probeStartNanos : 0;
+        return isProbingStore ? runtime.getNowNanos() - probeStartNanos : 0;
     }
 
     /** Returns the most groups of a kind that one step visits. By default there are up to 400 steps a second. */
@@ -157,15 +177,15 @@ public final class BackgroundRepair {
     private boolean visitIndexedGroups(WorkKind kind, WorkIndexScan scan) {
         int count = getStepLimit(kind);
         for (String groupId; count > 0 && canStartWork(kind) && (groupId = scan.pollGroupId()) != null; count--) {
-            if (context.topology().findVotersIfVoting(context.topology().computeShard(groupId)) != null) {
+            if (topology.findVotersIfVoting(topology.computeShard(groupId)) != null) {
                 if (kind == WorkKind.BEHIND) {
                     pacer.chargeVisit();
                 }
                 loadingCount++;
-                context.replicas().withReplica(groupId, replica -> {
+                replicas.withReplica(groupId, replica -> {
                     loadingCount--;
                     if (!tryStartWork(kind, replica)) {
-                        context.replicas().updateWorkIndex(replica);
+                        replicas.updateWorkIndex(replica);
                     }
                 });
             }
@@ -178,9 +198,7 @@ public final class BackgroundRepair {
     }
 
     private boolean canStartWork(WorkKind kind) {
-        if (context.batches().isBacklogged()
-                || context.replicas().isBacklogged()
-                || !context.detector().isHealthy()) {
+        if (batches.isBacklogged() || replicas.isBacklogged() || !detector.isHealthy()) {
             return false;
         }
         return switch (kind) {
@@ -188,7 +206,7 @@ public final class BackgroundRepair {
                 pacer.hasBackgroundCredit()
                         && countInFlight() < pacer.getWindow()
                         && snapshots.hasCapacity()
-                        && !context.isDiskFull();
+                        && !runtime.isDiskFull();
             // These get a share above the window, so that a long catch-up does not starve them.
             case TAIL, RETAINED, OUTBOX -> countInFlight() < 2 * pacer.getWindow();
             // An election costs more than a repair and is less urgent, so it waits for the end of a catch-up.
@@ -198,7 +216,7 @@ public final class BackgroundRepair {
 
     /** Returns false if the replica has no work of {@code kind} that this node can do. */
     private boolean tryStartWork(WorkKind kind, Replica replica) {
-        boolean hasWork = kind.isIn(replica.getWorkKinds()) && context.findVoters(replica) != null;
+        boolean hasWork = kind.isIn(replica.getWorkKinds()) && localVoter.findVoters(replica) != null;
         if (kind == WorkKind.BEHIND && (!hasWork || repairs.findState(replica) != null)) {
             pacer.refundVisit();
         }
@@ -217,7 +235,7 @@ public final class BackgroundRepair {
         tailCount += kind == WorkKind.TAIL ? 1 : 0;
         snapshots.startTransfer(replica);
         if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {
-            repairs.putState(replica, new Repair(kind, replica, context.getNowNanos()));
+            repairs.putState(replica, new Repair(kind, replica, runtime.getNowNanos()));
             repairer.startRepair(replica, true, 0, replica.getHighestKnownAccept());
         }
     }
@@ -242,12 +260,9 @@ public final class BackgroundRepair {
 
     /** Returns the repair's time beyond a round trip to the leader, plus the present wait for this node's WAL. */
     private long computeQueueingNanos(Replica replica, Repair repair) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         int leaderSite = replica.getPromisedBallot().getSite();
-        long roundTripNanos = voters == null ? 0 : voters.getRoundTripMicros(context.getSite(), leaderSite) * 1000L;
-        return context.getNowNanos()
-                - repair.startNanos
-                - roundTripNanos
-                + context.batches().getSyncWaitNanos();
+        long roundTripNanos = voters == null ? 0 : voters.getRoundTripMicros(topology.getSite(), leaderSite) * 1000L;
+        return runtime.getNowNanos() - repair.startNanos - roundTripNanos + batches.getSyncWaitNanos();
     }
 }

@@ -1,19 +1,20 @@
 package io.kopra.core.catchup;
 
 import io.kopra.core.cluster.Peer;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 
 /** The live writes that this node and its peers have timed, as leaders, and those of them that were late. */
 record LateWrites(long timedCount, long lateCount) {
     static final LateWrites NONE = new LateWrites(0, 0);
 
     /** Returns the totals since each node started, as of its last heartbeat. */
-    static LateWrites sumTotals(NodeContext context) {
-        EventCounts events = context.runtime().events();
+    static LateWrites sumTotals(NodeRuntime runtime, Topology topology) {
+        EventCounts events = runtime.events();
         long timedCount = events.getCount(EventCounts.Event.TIMED_WRITES);
         long lateCount = events.getCount(EventCounts.Event.LATE_WRITES);
-        for (Peer peer : context.topology().getPeers()) {
+        for (Peer peer : topology.getPeers()) {
             timedCount += peer.getLastHeartbeat().getTimedWriteCount();
             lateCount += peer.getLastHeartbeat().getLateWriteCount();
         }

@@ -1,9 +1,10 @@
 package io.kopra.core.catchup;
 
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.WorkKind;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.TicketQueue;
 
 /**
@@ -16,12 +17,14 @@ public final class OverdueCheck {
 
     private record Check(Replica replica, long lastPosition, long dueNanos) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final ReplicaCache replicas;
     private final TicketQueue<Check> checks = new TicketQueue<>();
     private boolean isStepScheduled;
 
-    public OverdueCheck(NodeContext context) {
-        this.context = context;
+    public OverdueCheck(NodeRuntime runtime, ReplicaCache replicas) {
+        this.runtime = runtime;
+        this.replicas = replicas;
     }
 
     /** Schedules a check of the replica if it has unfinished work, and otherwise ends the check that is scheduled. */
@@ -31,13 +34,13 @@ public final class OverdueCheck {
         if (replica.getWorkKinds() == 0) {
             if (isScheduled) {
                 removeCheck(activity);
-                context.replicas().updateWorkIndex(replica);
+                replicas.updateWorkIndex(replica);
             }
         } else if (!isScheduled && !replica.isIndexRequested()) {
             activity.checkTicket = checks.addElement(new Check(
                     replica,
                     replica.getLastPosition(),
-                    context.getNowNanos() + context.getIntervals().getSettleNanos()));
+                    runtime.getNowNanos() + runtime.intervals().getSettleNanos()));
         }
     }
 
@@ -54,13 +57,13 @@ public final class OverdueCheck {
     }
 
     private void runStep() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         int overdueCount = 0;
         isStepScheduled = false;
         for (Check check; (check = checks.peekFirst()) != null && check.dueNanos() <= nowNanos; ) {
             if (overdueCount == MAX_OVERDUE_PER_STEP) {
                 isStepScheduled = true;
-                context.runtime().timers().scheduleAfter(context.getIntervals().getStepNanos(), this::runStep);
+                runtime.timers().scheduleAfter(runtime.intervals().getStepNanos(), this::runStep);
                 return;
             }
             Replica replica = check.replica();
@@ -72,7 +75,7 @@ public final class OverdueCheck {
                 updateCheck(replica);
             } else {
                 overdueCount++;
-                context.replicas().updateWorkIndex(replica);
+                replicas.updateWorkIndex(replica);
             }
         }
     }

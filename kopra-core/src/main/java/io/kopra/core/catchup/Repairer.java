@@ -12,15 +12,21 @@ import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.runtime.NodeRuntime;
 
 /**
  * Resolves a replica's mark or tail. It asks the leader, which resends. There is an election only if no live node leads
  * the group, and only if a position is undecided or a message undelivered, so a returning site causes none.
  */
 public final class Repairer {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final GroupMessenger groupMessenger;
+    private final ReplicaLog replicaLog;
     private final LeaderChoice leaderChoice;
     private final Learner learner;
     private final Replicator replicator;
@@ -28,13 +34,19 @@ public final class Repairer {
     private final Retention retention;
 
     public Repairer(
-            NodeContext context,
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            GroupMessenger groupMessenger,
+            ReplicaLog replicaLog,
             LeaderChoice leaderChoice,
             Learner learner,
             Replicator replicator,
             Elections elections,
             Retention retention) {
-        this.context = context;
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.groupMessenger = groupMessenger;
+        this.replicaLog = replicaLog;
         this.leaderChoice = leaderChoice;
         this.learner = learner;
         this.replicator = replicator;
@@ -56,19 +68,19 @@ public final class Repairer {
 
     /** Has the group's leader decide the positions through {@code unresolved}, and send what this replica lacks. */
     void startRepair(Replica replica, boolean isBackground, int declinedSites, Mark unresolved) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (voters == null || elections.isRunning(replica)) {
             return;
         }
         int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
-        if (site == context.getSite()) {
+        if (site == localVoter.getSite()) {
             leadGroup(replica, voters);
         } else if (site != LeaderChoice.NO_SITE && (declinedSites != 0 || learner.tryStartFetch(replica))) {
             // Passing a fetch on is not rate-limited: its origin is, and each hop adds a declined site.
             Fetch.Builder fetch = Fetch.newBuilder()
                     .setUnresolved(unresolved)
                     .setIsBackground(isBackground)
-                    .setDeclinedSites(declinedSites | SiteSets.of(context.getSite()));
+                    .setDeclinedSites(declinedSites | SiteSets.of(localVoter.getSite()));
             learner.sendFetch(replica, site, fetch);
         }
     }
@@ -80,9 +92,9 @@ public final class Repairer {
      */
     public void markLaggingReplicas(Replica replica) {
         Activity activity = replica.getActivity();
-        if (context.getNowNanos() >= activity.nextLagQueryNanos) {
+        if (runtime.getNowNanos() >= activity.nextLagQueryNanos) {
             activity.nextLagQueryNanos =
-                    context.getNowNanos() + context.getIntervals().getRetryNanos();
+                    runtime.getNowNanos() + runtime.intervals().getRetryNanos();
             retention.queryApplied(replica);
         }
     }
@@ -93,21 +105,21 @@ public final class Repairer {
     }
 
     private void leadGroup(Replica replica, VoterSet voters) {
-        if (context.isLeading(replica)) {
+        if (localVoter.isLeading(replica)) {
             if (replica.hasTail()) {
                 replicator.resumeTail(replica);
             }
-        } else if (voters.hasLiveMajority() && context.getNowNanos() >= replica.getActivity().nextElectionNanos) {
+        } else if (voters.hasLiveMajority() && runtime.getNowNanos() >= replica.getActivity().nextElectionNanos) {
             replica.getActivity().nextElectionNanos =
-                    context.getNowNanos() + context.getIntervals().getRetryNanos();
+                    runtime.getNowNanos() + runtime.intervals().getRetryNanos();
             elections.startElection(replica, false);
         }
     }
 
     public void handleFetch(Replica replica, int site, Fetch fetch) {
-        context.replicaLog().logPromiseIfHigher(replica, fetch.getPromisedBallot());
+        replicaLog.logPromiseIfHigher(replica, fetch.getPromisedBallot());
         Mark logEnd = fetch.getLogEnd();
-        boolean followsOwnLog = context.isLeading(replica)
+        boolean followsOwnLog = localVoter.isLeading(replica)
                 && Ballots.isSame(logEnd.getBallot(), replica.getAcceptedBallot())
                 && logEnd.getPosition() >= replica.getCommitPosition();
         Lane lane = fetch.getIsBackground() ? Lane.BULK : Lane.LIVE;
@@ -134,21 +146,21 @@ public final class Repairer {
     /** Deals with the positions above the commit position, now that {@code site} has been sent those up to it. */
     private void resolveTail(Replica replica, int site, Fetch fetch, Lane lane) {
         boolean isUndecided = fetch.getUnresolved().getPosition() > replica.getCommitPosition();
-        if (context.isLeading(replica)) {
+        if (localVoter.isLeading(replica)) {
             if (isUndecided || replica.hasTail() || replicator.isReplicating(replica)) {
                 replicator.resendEntries(replica, site, replica.getCommitPosition() + 1, lane);
             }
         } else if (isUndecided || replica.getState().getOutboxMessageCount() > 0) {
             // The leader answers this node, which need not pass anything on, so the sender must learn whom to ask.
             if (Ballots.isHigher(replica.getPromisedBallot(), fetch.getPromisedBallot())) {
-                context.sendMessage(
+                groupMessenger.sendMessage(
                         replica,
                         site,
-                        context.createMessage(replica)
+                        replica.createMessage()
                                 .setRejected(replica.getPromisedBallot())
                                 .build());
             }
-            context.replicaLog().logMarkIfBehind(replica, fetch.getUnresolved());
+            replicaLog.logMarkIfBehind(replica, fetch.getUnresolved());
             startRepair(replica, fetch.getIsBackground(), fetch.getDeclinedSites(), fetch.getUnresolved());
         }
     }

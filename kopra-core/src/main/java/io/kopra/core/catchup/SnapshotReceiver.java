@@ -11,9 +11,13 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.proto.SnapshotRequest;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,19 +62,34 @@ public final class SnapshotReceiver {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final GroupMessenger groupMessenger;
+    private final BatchWriter batches;
+    private final ReplicaLog replicaLog;
     private final Learner learner;
     private final Retention retention;
     private final ActiveGroups<Transfer> transfers = new ActiveGroups<>();
     private long lastTransferId;
     private int largeTransferCount;
 
-    public SnapshotReceiver(NodeContext context, Learner learner, Retention retention) {
-        this.context = context;
+    public SnapshotReceiver(
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            GroupMessenger groupMessenger,
+            BatchWriter batches,
+            ReplicaLog replicaLog,
+            Learner learner,
+            Retention retention) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.groupMessenger = groupMessenger;
+        this.batches = batches;
+        this.replicaLog = replicaLog;
         this.learner = learner;
         this.retention = retention;
-        lastTransferId = (long) context.incarnation() << 40;
-        context.replicaLog().addCommitListener(this::bufferEntry);
+        lastTransferId = (long) localVoter.incarnation() << 40;
+        replicaLog.addCommitListener(this::bufferEntry);
     }
 
     boolean hasCapacity() {
@@ -100,13 +119,13 @@ public final class SnapshotReceiver {
             return null;
         }
         if (replica.needsRows()
-                && context.findVoters(replica) != null
+                && localVoter.findVoters(replica) != null
                 && transfer.position + transfer.bufferedEffects.size() == replica.getCommitPosition()) {
             return transfer;
         }
         removeTransfer(replica, transfer);
         if (!transfer.nextKey.isEmpty() && !replica.hasRows()) {
-            context.replicaLog().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
         return null;
     }
@@ -117,31 +136,31 @@ public final class SnapshotReceiver {
     }
 
     private void requestChunk(Replica replica, Transfer transfer) {
-        VoterSet voters = context.getVoters(replica);
-        int liveSites = SiteSets.remove(voters.getLiveSites(), context.getSite());
+        VoterSet voters = localVoter.getVoters(replica);
+        int liveSites = SiteSets.remove(voters.getLiveSites(), localVoter.getSite());
         int sources = liveSites & ~transfer.failedSites;
         int rowSites = sources & Placements.getRowSites(replica.getPlacement());
-        transfer.requestNanos = context.getNowNanos();
-        if (sources == 0 || context.batches().isBacklogged() || context.isDiskFull()) {
+        transfer.requestNanos = runtime.getNowNanos();
+        if (sources == 0 || batches.isBacklogged() || runtime.isDiskFull()) {
             transfer.failedSites = 0;
-            transfer.sourceSite = context.getSite();
+            transfer.sourceSite = localVoter.getSite();
             return;
         }
         if (!transfer.isLarge && !transfer.nextKey.isEmpty() && largeTransferCount < MAX_LARGE_TRANSFERS) {
             transfer.isLarge = true;
             largeTransferCount++;
         }
-        transfer.sourceSite = voters.findNearestSite(context.getSite(), rowSites == 0 ? sources : rowSites);
+        transfer.sourceSite = voters.findNearestSite(localVoter.getSite(), rowSites == 0 ? sources : rowSites);
         SnapshotRequest.Builder request = SnapshotRequest.newBuilder()
                 .setTransferId(transfer.id)
                 .setStartKey(transfer.nextKey)
                 .setMinPosition(transfer.position)
                 .setMaxBytes(transfer.isLarge ? LARGE_CHUNK_BYTES : FIRST_CHUNK_BYTES);
-        context.sendMessage(
+        groupMessenger.sendMessage(
                 replica,
                 transfer.sourceSite,
                 true,
-                context.createMessage(replica).setSnapshotRequest(request).build());
+                replica.createMessage().setSnapshotRequest(request).build());
     }
 
     public void handleChunk(Replica replica, int site, SnapshotChunk chunk) {
@@ -183,23 +202,23 @@ public final class SnapshotReceiver {
         transfer.waitingChunk = null;
         transfer.nextKey = chunk.getNextKey();
         if (!transfer.nextKey.isEmpty()) {
-            context.replicaLog().logRecord(replica, record);
+            replicaLog.logRecord(replica, record);
             requestChunk(replica, transfer);
             return;
         }
         removeTransfer(replica, transfer);
         record.setInstalledState(chunk.getPosition() == transfer.position ? chunk.getState() : replica.getState());
-        context.replicaLog().logRecord(replica, record);
-        context.countEvent(EventCounts.Event.INSTALLED_SNAPSHOTS);
+        replicaLog.logRecord(replica, record);
+        runtime.countEvent(EventCounts.Event.INSTALLED_SNAPSHOTS);
         retention.queryApplied(replica);
     }
 
     /** Asks another source for each chunk that is overdue. Called once per tick. */
     public void retryTransfers() {
         transfers.visitStates((replica, transfer) -> {
-            boolean isRequested = transfer.sourceSite != context.getSite();
-            long timeoutNanos = isRequested ? 2 * context.getIntervals().leaseNanos() : 0;
-            if (findTransfer(replica) != null && context.getNowNanos() - transfer.requestNanos > timeoutNanos) {
+            boolean isRequested = transfer.sourceSite != localVoter.getSite();
+            long timeoutNanos = isRequested ? 2 * runtime.intervals().leaseNanos() : 0;
+            if (findTransfer(replica) != null && runtime.getNowNanos() - transfer.requestNanos > timeoutNanos) {
                 transfer.failedSites |= SiteSets.of(transfer.sourceSite);
                 transfer.waitingChunk = null;
                 requestChunk(replica, transfer);

@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.proto.SnapshotRequest;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.RowView;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,12 @@ import java.util.zip.CRC32C;
 
 /** Serves chunks of a group's rows. It keeps no state: each chunk is read at the position that the rows then have. */
 public final class SnapshotSender {
-    private final NodeContext context;
+    private final GroupMessenger groupMessenger;
+    private final ReplicaCache replicas;
 
-    public SnapshotSender(NodeContext context) {
-        this.context = context;
+    public SnapshotSender(GroupMessenger groupMessenger, ReplicaCache replicas) {
+        this.groupMessenger = groupMessenger;
+        this.replicas = replicas;
     }
 
     public void handleRequest(Replica replica, int site, SnapshotRequest request) {
@@ -28,11 +31,10 @@ public final class SnapshotSender {
             return;
         }
         chunk.setPosition(replica.getCommitPosition()).setState(replica.getState());
-        context.replicas()
-                .queryRows(
-                        replica,
-                        rows -> readChunk(rows, request.getMaxBytes(), chunk),
-                        filled -> sendChunk(replica, site, filled));
+        replicas.queryRows(
+                replica,
+                rows -> readChunk(rows, request.getMaxBytes(), chunk),
+                filled -> sendChunk(replica, site, filled));
     }
 
     /** Fills {@code chunk} with the rows from its start key on, through the one that reaches {@code maxBytes}. */
@@ -57,10 +59,10 @@ public final class SnapshotSender {
     }
 
     private void sendChunk(Replica replica, int site, SnapshotChunk.Builder chunk) {
-        context.sendMessage(
+        groupMessenger.sendMessage(
                 replica,
                 site,
                 true,
-                context.createMessage(replica).setSnapshotChunk(chunk).build());
+                replica.createMessage().setSnapshotChunk(chunk).build());
     }
 }

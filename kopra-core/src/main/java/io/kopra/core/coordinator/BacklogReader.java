@@ -1,13 +1,17 @@
 package io.kopra.core.coordinator;
 
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.BacklogPage;
 import io.kopra.core.proto.BacklogRequest;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +55,11 @@ public final class BacklogReader {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Messenger messenger;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
     private final PeerRecords peerRecords;
     private final Map<Integer, Source> sources = new HashMap<>();
     /** The sources that have waiting changes, in round-robin order. */
@@ -59,8 +67,18 @@ public final class BacklogReader {
 
     private int loadingCount;
 
-    public BacklogReader(NodeContext context, PeerRecords peerRecords) {
-        this.context = context;
+    public BacklogReader(
+            NodeRuntime runtime,
+            Topology topology,
+            Messenger messenger,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            PeerRecords peerRecords) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.messenger = messenger;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
         this.peerRecords = peerRecords;
     }
 
@@ -74,13 +92,13 @@ public final class BacklogReader {
     private void requestPageIfDue(Source source) {
         if (source.receivedCursor < source.lastSequence
                 && source.changes.size() < PREFETCH_CHANGES
-                && context.getNowNanos() >= source.nextRequestNanos) {
+                && runtime.getNowNanos() >= source.nextRequestNanos) {
             source.nextRequestNanos =
-                    context.getNowNanos() + context.getIntervals().getSettleNanos();
+                    runtime.getNowNanos() + runtime.intervals().getSettleNanos();
             NodeMessage request = NodeMessage.newBuilder()
                     .setBacklogRequest(BacklogRequest.newBuilder().setCursor(source.receivedCursor))
                     .build();
-            context.messenger().sendToMember(source.memberId, Lane.BULK, request);
+            messenger.sendToMember(source.memberId, Lane.BULK, request);
         }
     }
 
@@ -120,14 +138,14 @@ public final class BacklogReader {
         }
         requestPageIfDue(source);
         String groupId = waiting.change().getGroupId();
-        if (context.topology().findVoters(context.topology().computeShard(groupId)) == null) {
+        if (topology.findVoters(topology.computeShard(groupId)) == null) {
             finishChange(source, waiting.page());
             return;
         }
         loadingCount++;
-        context.replicas().withReplica(groupId, replica -> {
+        replicas.withReplica(groupId, replica -> {
             loadingCount--;
-            context.replicaLog().logMarkIfBehind(replica, waiting.change().getMark());
+            replicaLog.logMarkIfBehind(replica, waiting.change().getMark());
             finishChange(source, waiting.page());
             onProcessed.accept(replica);
         });
@@ -153,7 +171,7 @@ public final class BacklogReader {
     /** Returns about how many changes have yet to be processed, and 0 only if no unsuspected peer has announced one. */
     public long countUnprocessedChanges() {
         long count = loadingCount;
-        for (Peer peer : context.topology().getPeers()) {
+        for (Peer peer : topology.getPeers()) {
             Source source = getSource(peer);
             boolean hasMorePages = source.receivedCursor < source.lastSequence && !peer.isSuspected();
             count += source.changes.size() + (hasMorePages ? Math.max(1, source.remainingCount) : 0);

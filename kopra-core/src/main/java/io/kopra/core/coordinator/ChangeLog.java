@@ -2,6 +2,7 @@ package io.kopra.core.coordinator;
 
 import com.google.common.collect.Streams;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
@@ -10,10 +11,12 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
+import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.ChangeListKind;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.TicketQueue;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -55,7 +58,9 @@ public final class ChangeLog {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final BatchWriter batches;
     private final TicketQueue<RecentAccept> recentAccepts = new TicketQueue<>();
     private final StoredLists readerLists;
     private final StoredLists backlogLists;
@@ -67,19 +72,26 @@ public final class ChangeLog {
 
     private boolean isSettling;
 
-    public ChangeLog(NodeContext context, RecoveredState recovered) {
-        this.context = context;
+    public ChangeLog(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            BatchWriter batches,
+            RecoveredState recovered) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.batches = batches;
         for (RecoveredState.LoggedAccept accept : recovered.unsettledAccepts()) {
-            int shard = context.topology().computeShard(accept.groupId());
+            int shard = topology.computeShard(accept.groupId());
             appendAccept(new RecentAccept(
                     accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), RecipientSites.EVERY_PEER, null));
         }
         RecentAccept oldest = recentAccepts.peekFirst();
         settledSequence = oldest == null ? recovered.lastSequence() : oldest.sequence() - 1;
         lastSequence = Math.max(lastSequence, settledSequence);
-        readerLists = new StoredLists(context, ChangeListKind.READER, settledSequence);
-        backlogLists = new StoredLists(context, ChangeListKind.BACKLOG, settledSequence);
-        listedGroups = new ListedGroups(context);
+        readerLists = new StoredLists(runtime, batches, ChangeListKind.READER, settledSequence);
+        backlogLists = new StoredLists(runtime, batches, ChangeListKind.BACKLOG, settledSequence);
+        listedGroups = new ListedGroups(runtime, topology, localVoter);
     }
 
     /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
@@ -88,8 +100,8 @@ public final class ChangeLog {
                 & ~recipients.readerSites()
                 & ~recipients.successorSites();
         replica.getActivity().acceptTicket = appendAccept(new RecentAccept(
-                context.batches().getSyncedSequence(),
-                context.getNowNanos(),
+                batches.getSyncedSequence(),
+                runtime.getNowNanos(),
                 replica.getGroupId(),
                 replica.getShard(),
                 accept,
@@ -124,10 +136,10 @@ public final class ChangeLog {
      */
     private int findDelegatedSites(Replica replica, Mark accept, boolean hasEntries) {
         int rowSites = Placements.getRowSites(replica.getLatestPlacement());
-        if (SiteSets.countSites(rowSites) > context.topology().getMajority()) {
+        if (SiteSets.countSites(rowSites) > topology.getMajority()) {
             return 0;
         }
-        if (accept.getBallot().getSite() != context.getSite()) {
+        if (accept.getBallot().getSite() != topology.getSite()) {
             return rowSites;
         }
         // An accept without entries ends at a position that the site may have, and so would not be marked.
@@ -140,15 +152,14 @@ public final class ChangeLog {
         Activity report = new Activity();
         report.heldAccept = logEnd;
         report.heldSites = heldSites;
-        context.batches()
-                .runAfterLazySync(() -> appendAccept(new RecentAccept(
-                        context.batches().getSyncedSequence(),
-                        context.getNowNanos(),
-                        replica.getGroupId(),
-                        replica.getShard(),
-                        logEnd,
-                        RecipientSites.EVERY_PEER,
-                        report)));
+        batches.runAfterLazySync(() -> appendAccept(new RecentAccept(
+                batches.getSyncedSequence(),
+                runtime.getNowNanos(),
+                replica.getGroupId(),
+                replica.getShard(),
+                logEnd,
+                RecipientSites.EVERY_PEER,
+                report)));
     }
 
     /** Returns whether everything that batches through {@code sequence} had to list is in the stored lists. */
@@ -159,7 +170,7 @@ public final class ChangeLog {
     /** Returns the first WAL batch from which recovery must rebuild the recent accepts. */
     public long getNeededSequence() {
         RecentAccept oldest = recentAccepts.peekFirst();
-        return oldest == null ? context.batches().getSyncedSequence() + 1 : oldest.sequence();
+        return oldest == null ? batches.getSyncedSequence() + 1 : oldest.sequence();
     }
 
     /** Returns the sequence through which every accept is stored or needs no listing. */
@@ -183,7 +194,7 @@ public final class ChangeLog {
             if (accept.sequence() > sequence) {
                 break;
             }
-            VoterSet voters = context.topology().findVoters(accept.shard());
+            VoterSet voters = topology.findVoters(accept.shard());
             for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
                 Peer peer = Objects.requireNonNull(voters.findPeer(Integer.numberOfTrailingZeros(sites)));
                 addStoredChange(peer, accept, sequence);
@@ -211,7 +222,7 @@ public final class ChangeLog {
 
     /** Returns the last batch before the first accept that a peer may still come to hold. */
     private long findSettleableSequence() {
-        long cutoffNanos = context.getNowNanos() - context.getIntervals().getSettleNanos();
+        long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getSettleNanos();
         for (RecentAccept accept : recentAccepts) {
             if (accept.loggedNanos() > cutoffNanos && findMissingSites(accept) != 0) {
                 return accept.sequence() - 1;
@@ -221,17 +232,17 @@ public final class ChangeLog {
     }
 
     private int findMissingSites(RecentAccept accept) {
-        int allSites = SiteSets.of(context.topology().getSiteCount()) - 1;
+        int allSites = SiteSets.of(topology.getSiteCount()) - 1;
         return SiteSets.remove(
-                allSites & ~accept.recipients().skippedSites() & ~accept.getHeldSites(), context.getSite());
+                allSites & ~accept.recipients().skippedSites() & ~accept.getHeldSites(), topology.getSite());
     }
 
     private void storeLists(long sequence) {
         readerLists.saveLists(sequence);
         backlogLists.saveLists(sequence);
-        context.batches().saveSettledSequence(sequence);
+        batches.saveSettledSequence(sequence);
         isSettling = true;
-        context.batches().runAfterWrite(() -> {
+        batches.runAfterWrite(() -> {
             isSettling = false;
             settledSequence = sequence;
 
@@ -261,7 +272,7 @@ public final class ChangeLog {
     }
 
     private boolean isMissedBy(Peer peer, RecentAccept accept) {
-        VoterSet voters = context.topology().findVoters(accept.shard());
+        VoterSet voters = topology.findVoters(accept.shard());
         return voters != null
                 && voters.getMemberId(peer.getSite()) == peer.getMemberId()
                 && SiteSets.contains(findMissingSites(accept), peer.getSite());
@@ -269,7 +280,7 @@ public final class ChangeLog {
 
     /** Returns whether the peer lacks a recent accept that it should have had by now. */
     boolean hasOverdueAccept(Peer peer) {
-        long cutoffNanos = context.getNowNanos() - context.getIntervals().getRetryNanos();
+        long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getRetryNanos();
         return Streams.stream(recentAccepts)
                 .takeWhile(accept -> accept.loggedNanos() < cutoffNanos)
                 .anyMatch(accept -> isMissedBy(peer, accept));

@@ -3,7 +3,9 @@ package io.kopra.core.coordinator;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.ConfirmedCountdown;
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ShardRecords;
@@ -13,8 +15,11 @@ import io.kopra.core.proto.BacklogRequest;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LeaseRequest;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -40,7 +45,11 @@ public final class LeaseGrantor {
     /** The grants to a member that lost its vote in some shard at {@code shardMapVersion}, and may not know it. */
     private record FormerGrant(int site, long shardMapVersion, ConfirmedCountdown countdown) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Messenger messenger;
+    private final BatchWriter batches;
+    private final ShardTerms terms;
     private final ClusterClocks clocks;
     private final ChangeLog changeLog;
     private final PeerRecords peerRecords;
@@ -55,24 +64,33 @@ public final class LeaseGrantor {
 
     /** {@code maxLeaseNanos} is the longest duration that an earlier incarnation may have just granted. */
     public LeaseGrantor(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            Messenger messenger,
+            BatchWriter batches,
+            ShardTerms terms,
             ClusterClocks clocks,
             ChangeLog changeLog,
             PeerRecords peerRecords,
             long maxLeaseNanos) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.messenger = messenger;
+        this.batches = batches;
+        this.terms = terms;
         this.clocks = clocks;
         this.changeLog = changeLog;
         this.peerRecords = peerRecords;
         earlierGrants = clocks.createCountdown();
         earlierGrants.restartCountdown(maxLeaseNanos);
-        lastReplyId = (long) context.incarnation() << 40;
+        lastReplyId = (long) localVoter.incarnation() << 40;
     }
 
     public void handleRequest(Peer peer, int peerIncarnation, LeaseRequest request) {
-        if (context.terms().mergeTerms(request.getTerms())) {
+        if (terms.mergeTerms(request.getTerms())) {
             // The peer waits for a grant that reports its new term, which must be durable first.
-            context.batches().runAfterSync(() -> handleRequest(peer, peerIncarnation, request));
+            batches.runAfterSync(() -> handleRequest(peer, peerIncarnation, request));
             return;
         }
         Holder holder = getHolder(peer.getMemberId());
@@ -121,12 +139,12 @@ public final class LeaseGrantor {
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
-            long grantNanos = context.getIntervals().getGrantNanos();
+            long grantNanos = runtime.intervals().getGrantNanos();
             holder.lastGrantingReplyId = lastReplyId;
             reply.setGrantNanos(grantNanos)
                     .setGrantedNanos(clocks.getLeaseNanos())
                     .setHasFencedEarlierIncarnations(true)
-                    .setShardMapVersion(context.topology().getShardMap().getVersion());
+                    .setShardMapVersion(topology.getShardMap().getVersion());
             holder.grant.restartCountdown(grantNanos);
             if (request.getSubstitutedSites() != 0) {
                 holder.substitutedSites |= request.getSubstitutedSites();
@@ -139,13 +157,12 @@ public final class LeaseGrantor {
     private void sendReply(Peer peer, LeaseReply.Builder reply) {
         reply.setBacklogSequence(changeLog.getBacklogLists().getLastSequence(peer.getMemberId()))
                 .setSuccessorBacklogSequence(changeLog.getBacklogLists().getSuccessorSequence(peer.getMemberId()))
-                .setTerms(context.terms().getDurableTable());
+                .setTerms(terms.getDurableTable());
         NodeMessage message = NodeMessage.newBuilder().setLeaseReply(reply).build();
-        context.runtime()
-                .events()
+        runtime.events()
                 .countEvents(
                         EventCounts.Event.LISTED_CHANGES, reply.getChanges().getChangesCount());
-        context.messenger().sendToMember(peer.getMemberId(), reply.getHasMore() ? Lane.BULK : Lane.CONTROL, message);
+        messenger.sendToMember(peer.getMemberId(), reply.getHasMore() ? Lane.BULK : Lane.CONTROL, message);
     }
 
     public void handleBacklogRequest(Peer peer, BacklogRequest request) {
@@ -155,15 +172,13 @@ public final class LeaseGrantor {
                     .addAllChanges(page.changes())
                     .setCursor(page.cursor())
                     .setRemainingCount(page.remainingCount());
-            context.runtime()
-                    .events()
+            runtime.events()
                     .countEvents(
                             EventCounts.Event.LISTED_CHANGES, page.changes().size());
-            context.messenger()
-                    .sendToMember(
-                            peer.getMemberId(),
-                            Lane.BULK,
-                            NodeMessage.newBuilder().setBacklogPage(reply).build());
+            messenger.sendToMember(
+                    peer.getMemberId(),
+                    Lane.BULK,
+                    NodeMessage.newBuilder().setBacklogPage(reply).build());
         });
     }
 
@@ -219,7 +234,7 @@ public final class LeaseGrantor {
 
     /** Counts the grants to each member that was a voter in {@code previous}, and is not now, as grants to its site. */
     public void handleNewMap(ShardMap previous) {
-        ShardMap current = context.topology().getShardMap();
+        ShardMap current = topology.getShardMap();
         for (int shard = 0; shard < current.getShardsCount(); shard++) {
             for (int site = 0; site < current.getSitesCount(); site++) {
                 int voterId = ShardRecords.getVoterId(previous.getShards(shard), site);

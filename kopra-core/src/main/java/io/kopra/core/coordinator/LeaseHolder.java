@@ -1,7 +1,10 @@
 package io.kopra.core.coordinator;
 
 import io.kopra.core.clock.ClusterClocks;
+import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.Ballots;
@@ -16,9 +19,13 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.TermTable;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -62,7 +69,15 @@ public final class LeaseHolder {
 
     private record UnfinishedList(Peer peer, int roundTripMicros, LeaseReply reply, int nextIndex) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final FailureDetector detector;
+    private final Messenger messenger;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
+    private final ShardTerms terms;
     private final ClusterClocks clocks;
     private final PeerRecords peerRecords;
     private final BacklogReader backlog;
@@ -73,8 +88,28 @@ public final class LeaseHolder {
 
     private int substitutedSites;
 
-    public LeaseHolder(NodeContext context, ClusterClocks clocks, PeerRecords peerRecords, BacklogReader backlog) {
-        this.context = context;
+    public LeaseHolder(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            FailureDetector detector,
+            Messenger messenger,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
+            ClusterClocks clocks,
+            PeerRecords peerRecords,
+            BacklogReader backlog) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.detector = detector;
+        this.messenger = messenger;
+        this.batches = batches;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
+        this.terms = terms;
         this.clocks = clocks;
         this.peerRecords = peerRecords;
         this.backlog = backlog;
@@ -115,7 +150,7 @@ public final class LeaseHolder {
         // For an idle sender's old anchor, the grantor's clock tells how much of its age had passed before the grant.
         return excessNanos < 0
                 || excessNanos
-                        < context.getIntervals()
+                        < runtime.intervals()
                                 .subtractDriftMargin(clocks.measureAtPeerNanos(
                                         peer, evidence.getAnchorNanos(), grantor.grantedPeerNanos));
     }
@@ -134,7 +169,7 @@ public final class LeaseHolder {
         Predicate<TermTable> hasTerm = table ->
                 ShardTerms.findTerm(table, replica.getShard(), Ballots.getOriginSite(ballot)) >= ballot.getTerm();
         return isReaderOrSuccessor(placement)
-                && hasTerm.test(context.terms().getDurableTable())
+                && hasTerm.test(terms.getDurableTable())
                 && hasMajorityGrant(voters, peer -> {
                     Grantor grantor = getGrantor(peer);
                     return grantor.hasFencedEarlierIncarnations
@@ -144,12 +179,12 @@ public final class LeaseHolder {
     }
 
     private boolean isReaderOrSuccessor(Placement placement) {
-        return SiteSets.contains(placement.getReaderSites() | placement.getSuccessorSites(), context.getSite());
+        return SiteSets.contains(placement.getReaderSites() | placement.getSuccessorSites(), topology.getSite());
     }
 
     /** Returns whether the marks cover what the peer accepted before its grant, in a group that this site reads or succeeds in. */
     private boolean hasListedChanges(Peer peer, Grantor grantor, Placement placement) {
-        return SiteSets.contains(placement.getReaderSites(), context.getSite())
+        return SiteSets.contains(placement.getReaderSites(), topology.getSite())
                 || ((placement.getReaderSites() & grantor.substitutedSites) != 0
                         && backlog.hasProcessedBacklog(peer, grantor.backlogSequence));
     }
@@ -185,8 +220,8 @@ public final class LeaseHolder {
 
     /** Called with each heartbeat. */
     public void requestLeases() {
-        for (Peer peer : context.topology().getPeers()) {
-            if (context.getNowNanos() >= getGrantor(peer).nextRequestNanos) {
+        for (Peer peer : topology.getPeers()) {
+            if (runtime.getNowNanos() >= getGrantor(peer).nextRequestNanos) {
                 requestLease(peer);
             }
         }
@@ -195,14 +230,11 @@ public final class LeaseHolder {
     private void requestLease(Peer peer) {
         Grantor grantor = getGrantor(peer);
         // A node that cannot write cannot confirm entries either, so its leases must lapse for commits to go on.
-        if (grantor.unprocessedCount > 0
-                || context.batches().isStalled()
-                || context.batches().isBacklogged()
-                || context.detector().isResigning()) {
+        if (grantor.unprocessedCount > 0 || batches.isStalled() || batches.isBacklogged() || detector.isResigning()) {
             return;
         }
-        long nowNanos = context.getNowNanos();
-        grantor.nextRequestNanos = nowNanos + context.getIntervals().getRetryNanos();
+        long nowNanos = runtime.getNowNanos();
+        grantor.nextRequestNanos = nowNanos + runtime.intervals().getRetryNanos();
         PeerRecord durable = peerRecords.getDurableRecord(peer.getMemberId());
         LeaseRequest.Builder request = LeaseRequest.newBuilder()
                 .setSentNanos(clocks.getLeaseNanos())
@@ -211,21 +243,20 @@ public final class LeaseHolder {
                 .setCursor(grantor.cursor)
                 .setReaderCursor((substitutedSites & ~grantor.listedSites) == 0 ? grantor.readerCursor : 0)
                 .setSubstitutedSites(substitutedSites)
-                .setTerms(context.terms().getTable())
+                .setTerms(terms.getTable())
                 .setAcknowledgedReplyId(grantor.lastReplyId);
-        context.messenger()
-                .sendToMember(
-                        peer.getMemberId(),
-                        Lane.CONTROL,
-                        NodeMessage.newBuilder().setLeaseRequest(request).build());
+        messenger.sendToMember(
+                peer.getMemberId(),
+                Lane.CONTROL,
+                NodeMessage.newBuilder().setLeaseRequest(request).build());
     }
 
     public void handleReply(Peer peer, LeaseReply reply, Frame frame) {
         Grantor grantor = getGrantor(peer);
-        if (reply.getHolderIncarnation() != context.incarnation() || grantor.unprocessedCount > 0) {
+        if (reply.getHolderIncarnation() != localVoter.incarnation() || grantor.unprocessedCount > 0) {
             return;
         }
-        context.terms().mergeTerms(reply.getTerms());
+        terms.mergeTerms(reply.getTerms());
         grantor.lastReplyId = Math.max(grantor.lastReplyId, reply.getReplyId());
         backlog.recordBacklog(peer, reply.getBacklogSequence());
         grantor.pendingGrantedPeerNanos = clocks.convertToPeerTime(frame, reply.getGrantedNanos());
@@ -233,7 +264,7 @@ public final class LeaseHolder {
         boolean isStepScheduled = !unfinishedLists.isEmpty();
         processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));
         if (!isStepScheduled && !unfinishedLists.isEmpty()) {
-            context.runtime().timers().scheduleAfter(context.getIntervals().getStepNanos(), this::resumeLists);
+            runtime.timers().scheduleAfter(runtime.intervals().getStepNanos(), this::resumeLists);
         }
     }
 
@@ -241,7 +272,7 @@ public final class LeaseHolder {
     private void resumeLists() {
         processStep(unfinishedLists.remove());
         if (!unfinishedLists.isEmpty()) {
-            context.runtime().timers().scheduleAfter(context.getIntervals().getStepNanos(), this::resumeLists);
+            runtime.timers().scheduleAfter(runtime.intervals().getStepNanos(), this::resumeLists);
         }
     }
 
@@ -251,18 +282,17 @@ public final class LeaseHolder {
         List<ListedChange> changes = reply.getChanges().getChangesList();
         int maxIndex = Math.min(changes.size(), list.nextIndex() + getStepLimit(reply));
         // The count alone would allow a long pause while this code is not yet compiled.
-        long deadlineNanos = reply.getHasMore()
-                ? context.getNowNanos() + context.getIntervals().getStepNanos() / 2
-                : Long.MAX_VALUE;
+        long deadlineNanos =
+                reply.getHasMore() ? runtime.getNowNanos() + runtime.intervals().getStepNanos() / 2 : Long.MAX_VALUE;
         int endIndex = list.nextIndex();
-        while (endIndex < maxIndex && (endIndex == list.nextIndex() || context.getNowNanos() < deadlineNanos)) {
+        while (endIndex < maxIndex && (endIndex == list.nextIndex() || runtime.getNowNanos() < deadlineNanos)) {
             ListedChange change = changes.get(endIndex++);
-            if (context.topology().findVoters(context.topology().computeShard(change.getGroupId())) != null) {
+            if (topology.findVoters(topology.computeShard(change.getGroupId())) != null) {
                 grantor.unprocessedCount++;
-                context.replicas().withReplica(change.getGroupId(), replica -> {
-                    context.replicaLog().logMarkIfBehind(replica, change.getMark());
+                replicas.withReplica(change.getGroupId(), replica -> {
+                    replicaLog.logMarkIfBehind(replica, change.getMark());
                     if (reply.getHasMore()) {
-                        context.replicas().indexOverdueWork(replica);
+                        replicas.indexOverdueWork(replica);
                     }
                     finishChange(list.peer(), grantor, reply);
                 });
@@ -276,7 +306,7 @@ public final class LeaseHolder {
     }
 
     private int getStepLimit(LeaseReply reply) {
-        Collection<Peer> peers = context.topology().getPeers();
+        Collection<Peer> peers = topology.getPeers();
         boolean isSpare =
                 reply.getHasMore() && 2 * peers.stream().filter(this::hasGrant).count() >= peers.size();
         return isSpare ? MAX_SPARE_CHANGES_PER_STEP : MAX_CHANGES_PER_STEP;
@@ -293,8 +323,7 @@ public final class LeaseHolder {
         }
         grantor.nextRequestNanos = 0;
         peerRecords.advanceCursor(peer.getMemberId(), grantor.cursor);
-        long usableUntilNanos =
-                reply.getSentNanos() + context.getIntervals().subtractDriftMargin(reply.getGrantNanos());
+        long usableUntilNanos = reply.getSentNanos() + runtime.intervals().subtractDriftMargin(reply.getGrantNanos());
         if (reply.getGrantNanos() > 0 && usableUntilNanos > grantor.usableUntilNanos) {
             grantor.requestedNanos = reply.getSentNanos();
             grantor.grantedPeerNanos = grantor.pendingGrantedPeerNanos;

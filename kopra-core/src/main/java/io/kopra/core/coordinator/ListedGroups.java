@@ -2,10 +2,12 @@ package io.kopra.core.coordinator;
 
 import com.google.common.hash.Hashing;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.NodeRuntime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +21,20 @@ final class ListedGroups {
 
     private static final int MAX_BUCKETS = 1 << 18;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
     private long @Nullable [] fingerprints;
 
-    ListedGroups(NodeContext context) {
-        this.context = context;
+    ListedGroups(NodeRuntime runtime, Topology topology, LocalVoter localVoter) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
     }
 
     /** Records that a new entry of the group is listed to {@code sites}. Returns those that have had an earlier one. */
     int addGroup(Replica replica, int sites) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         int repeatedSites = 0;
         for (int rest = sites; voters != null && rest != 0; rest &= rest - 1) {
             int site = Integer.numberOfTrailingZeros(rest);
@@ -54,7 +60,7 @@ final class ListedGroups {
 
     private boolean addFingerprint(long fingerprint) {
         if (fingerprints == null) {
-            int maxCachedGroups = context.runtime().settings().capacity().maxCachedGroups();
+            int maxCachedGroups = runtime.settings().capacity().maxCachedGroups();
             fingerprints = new long[Math.clamp(maxCachedGroups / 4, 1, MAX_BUCKETS) * BUCKET_SLOTS];
         }
         int firstSlot = Math.floorMod(fingerprint >> 1, fingerprints.length / BUCKET_SLOTS) * BUCKET_SLOTS;
@@ -70,7 +76,7 @@ final class ListedGroups {
 
     /** Frees the table if every peer is connected. */
     void releaseIfUnused() {
-        if (fingerprints != null && context.topology().getPeers().stream().noneMatch(Peer::isDisconnected)) {
+        if (fingerprints != null && topology.getPeers().stream().noneMatch(Peer::isDisconnected)) {
             fingerprints = null;
         }
     }

@@ -7,9 +7,10 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.ChangeList;
 import io.kopra.core.proto.ListedChange;
+import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.ChangeListKind;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,7 +39,8 @@ final class StoredLists {
         long changeCount;
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final BatchWriter batches;
     private final ChangeListKind kind;
     /** A peer may have lists up to here from before the restart. */
     private final long recoveredSequence;
@@ -46,8 +48,9 @@ final class StoredLists {
     private final Map<Integer, Range> ranges = new HashMap<>();
     private final Map<Integer, Map<String, ListedChange>> unsavedChanges = new TreeMap<>();
 
-    StoredLists(NodeContext context, ChangeListKind kind, long recoveredSequence) {
-        this.context = context;
+    StoredLists(NodeRuntime runtime, BatchWriter batches, ChangeListKind kind, long recoveredSequence) {
+        this.runtime = runtime;
+        this.batches = batches;
         this.kind = kind;
         this.recoveredSequence = recoveredSequence;
     }
@@ -66,8 +69,8 @@ final class StoredLists {
                     .addAllChanges(changes.values())
                     .setCumulativeCount(changeCount)
                     .build();
-            context.batches().saveMetadata(createKey(memberId, sequence), list.toByteString());
-            context.batches().runAfterWrite(() -> {
+            batches.saveMetadata(createKey(memberId, sequence), list.toByteString());
+            batches.runAfterWrite(() -> {
                 range.lastSequence = sequence;
                 range.changeCount = changeCount;
             });
@@ -94,8 +97,7 @@ final class StoredLists {
         Range range = getRange(memberId);
         long lastSequence = Math.max(cursor, range.lastSequence);
         long changeCount = range.changeCount;
-        context.runtime()
-                .queryStore(snapshot -> readPage(snapshot, memberId, cursor, lastSequence, changeCount), onPage);
+        runtime.queryStore(snapshot -> readPage(snapshot, memberId, cursor, lastSequence, changeCount), onPage);
     }
 
     private Page readPage(StoreSnapshot snapshot, int memberId, long cursor, long lastSequence, long changeCount) {
@@ -120,11 +122,8 @@ final class StoredLists {
         Range range = getRange(memberId);
         long sequence = Math.min(cursor, range.lastSequence);
         if (sequence > range.trimmedSequence) {
-            context.batches()
-                    .addWrite(new StoreWrite.DeleteRange(
-                            Table.METADATA,
-                            createKey(memberId, range.trimmedSequence + 1),
-                            createKey(memberId, sequence + 1)));
+            batches.addWrite(new StoreWrite.DeleteRange(
+                    Table.METADATA, createKey(memberId, range.trimmedSequence + 1), createKey(memberId, sequence + 1)));
             range.trimmedSequence = sequence;
         }
     }

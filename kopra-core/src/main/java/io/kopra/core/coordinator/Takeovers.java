@@ -1,11 +1,13 @@
 package io.kopra.core.coordinator;
 
+import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 
 /**
  * Decides when this node substitutes for another site, takes over that site's rounds, and takes its own back. Any
@@ -15,44 +17,55 @@ public final class Takeovers {
     /** A returning site forwards the reads of the groups that it has yet to repair, also after it has read its lists. */
     private static final int SUBSTITUTION_LINGER_LEASES = 2;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final FailureDetector detector;
+    private final ShardTerms terms;
     private final LeaseHolder leases;
     private final LeaseGrantor grantor;
     /** By site, until when this node substitutes for it. */
     private final long[] substitutionEndNanos;
 
-    public Takeovers(NodeContext context, LeaseHolder leases, LeaseGrantor grantor) {
-        this.context = context;
+    public Takeovers(
+            NodeRuntime runtime,
+            Topology topology,
+            FailureDetector detector,
+            ShardTerms terms,
+            LeaseHolder leases,
+            LeaseGrantor grantor) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.detector = detector;
+        this.terms = terms;
         this.leases = leases;
         this.grantor = grantor;
-        substitutionEndNanos = new long[context.topology().getSiteCount()];
+        substitutionEndNanos = new long[topology.getSiteCount()];
     }
 
     /** Called before each round of lease requests, which carry the result. */
     public void updateTakeovers() {
         // A node that has just been cut off or paused suspects peers that have not failed.
-        boolean isStable = context.detector().isStable();
+        boolean isStable = detector.isStable();
         int substitutedSites = 0;
         for (int site = 0; isStable && site < substitutionEndNanos.length; site++) {
-            if (SiteSets.contains(context.topology().getStorageSites(), site)) {
+            if (SiteSets.contains(topology.getStorageSites(), site)) {
                 boolean holdsTerm = startTerms(site);
                 substitutedSites |=
-                        site != context.getSite() && updateSubstitution(site, holdsTerm) ? SiteSets.of(site) : 0;
+                        site != topology.getSite() && updateSubstitution(site, holdsTerm) ? SiteSets.of(site) : 0;
             }
         }
-        context.terms().saveTerms();
+        terms.saveTerms();
         leases.setSubstitutedSites(substitutedSites);
     }
 
     /** Starts a term of {@code originSite} in each shard where this node should. Returns whether it holds any. */
     private boolean startTerms(int originSite) {
-        ShardTerms terms = context.terms();
         int unusedTerm = terms.computeUnusedTerm(originSite);
         boolean holdsTerm = false;
         VoterSet previousVoters = null;
         boolean isCandidate = false;
-        for (int shard = 0; shard < context.topology().getShardMap().getShardsCount(); shard++) {
-            VoterSet voters = context.topology().findVotersIfVoting(shard);
+        for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
+            VoterSet voters = topology.findVotersIfVoting(shard);
             if (voters == null) {
                 continue;
             }
@@ -61,12 +74,12 @@ public final class Takeovers {
                 isCandidate = isCandidate(voters, originSite);
             }
             int holderSite = terms.getHolderSite(shard, originSite);
-            if (holderSite == context.getSite()) {
+            if (holderSite == topology.getSite()) {
                 holdsTerm = true;
             } else if (isCandidate
-                    && (originSite == context.getSite() || !SiteSets.contains(voters.getLiveSites(), holderSite))) {
+                    && (originSite == topology.getSite() || !SiteSets.contains(voters.getLiveSites(), holderSite))) {
                 terms.raiseTerm(shard, originSite, unusedTerm);
-                context.countEvent(EventCounts.Event.STARTED_TERMS);
+                runtime.countEvent(EventCounts.Event.STARTED_TERMS);
                 holdsTerm = true;
             }
         }
@@ -75,12 +88,12 @@ public final class Takeovers {
 
     /** Returns whether this node is ready to lead, and is the origin or the nearest site to an origin that has failed. */
     private boolean isCandidate(VoterSet voters, int originSite) {
-        int ownSite = context.getSite();
-        int otherSites = SiteSets.remove(context.topology().getStorageSites(), originSite);
+        int ownSite = topology.getSite();
+        int otherSites = SiteSets.remove(topology.getStorageSites(), originSite);
         boolean isSuccessor =
                 hasFailed(voters, originSite) && voters.findMeasuredNearestSite(originSite, otherSites) == ownSite;
         return (originSite == ownSite || isSuccessor)
-                && !context.isDiskFull()
+                && !runtime.isDiskFull()
                 && voters.hasResponsiveMajority()
                 && leases.hasMajorityGrant(voters);
     }
@@ -98,16 +111,16 @@ public final class Takeovers {
 
     /** Returns whether this node substitutes for {@code site}: from its first missed replies until it has caught up. */
     private boolean updateSubstitution(int site, boolean holdsTerm) {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         boolean isActive = nowNanos < substitutionEndNanos[site];
         boolean isNeeded = holdsTerm;
-        for (Peer peer : context.topology().getPeers()) {
+        for (Peer peer : topology.getPeers()) {
             isNeeded |= peer.getSite() == site
                     && (!peer.isResponsive() || peer.isSuspected() || (isActive && grantor.hasUnreadLists(peer)));
         }
         if (isNeeded) {
-            substitutionEndNanos[site] = nowNanos
-                    + SUBSTITUTION_LINGER_LEASES * context.getIntervals().leaseNanos();
+            substitutionEndNanos[site] =
+                    nowNanos + SUBSTITUTION_LINGER_LEASES * runtime.intervals().leaseNanos();
         }
         return isNeeded || isActive;
     }

@@ -5,6 +5,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.membership.copy.MembershipSender;
@@ -12,7 +13,8 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.MemberReport;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * as the controller for a while; that is safe, because each change is a transaction on the map that it was planned from.
  */
 final class Controller {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final FailureDetector detector;
     private final MapStore store;
     private final MemberMonitor monitor;
     private final BackupChanges backupChanges = new BackupChanges();
@@ -41,11 +45,19 @@ final class Controller {
     /** When a restarted node next tries to read the map; never once it has. */
     private long restartReadNanos;
 
-    Controller(NodeContext context, MapStore store, MembershipSender sender) {
-        this.context = context;
+    Controller(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            FailureDetector detector,
+            MapStore store,
+            MembershipSender sender) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.detector = detector;
         this.store = store;
-        restartReadNanos = context.incarnation() > 1 ? 0 : Long.MAX_VALUE;
-        monitor = new MemberMonitor(context, sender);
+        restartReadNanos = localVoter.incarnation() > 1 ? 0 : Long.MAX_VALUE;
+        monitor = new MemberMonitor(runtime, topology, sender);
     }
 
     void runTick() {
@@ -54,18 +66,18 @@ final class Controller {
             monitor.resetViews();
             return;
         }
-        ShardMap shardMap = context.topology().getShardMap();
+        ShardMap shardMap = topology.getShardMap();
         if (inspectedVersion != shardMap.getVersion()) {
             inspectedVersion = shardMap.getVersion();
             isSettled = ShardMaps.isSettled(shardMap);
         }
         needsPlan |= monitor.tryProbeMembers(isSettled);
-        if (isUpdating || context.getNowNanos() < nextUpdateNanos) {
+        if (isUpdating || runtime.getNowNanos() < nextUpdateNanos) {
             return;
         }
         if (needsRead || (needsPlan && !planMap(shardMap).equals(shardMap))) {
             needsRead = false;
-            nextUpdateNanos = context.getNowNanos() + context.getIntervals().getSettleNanos();
+            nextUpdateNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
             updateMap(this::planMap, false, _ -> {});
         }
         needsPlan = false;
@@ -73,37 +85,36 @@ final class Controller {
 
     /** The previous process may have committed a map, and stopped before it saved or sent it. */
     private void readMapAfterRestart() {
-        if (context.getNowNanos() >= restartReadNanos
-                && context.detector().isHealthy()
-                && context.topology().getShardMap().getRecoveryMemberId() == ShardRecords.NO_MEMBER) {
+        if (runtime.getNowNanos() >= restartReadNanos
+                && detector.isHealthy()
+                && topology.getShardMap().getRecoveryMemberId() == ShardRecords.NO_MEMBER) {
             restartReadNanos = Long.MAX_VALUE;
             store.updateMap(UnaryOperator.identity(), error -> {
                 if (error != null) {
                     restartReadNanos =
-                            context.getNowNanos() + context.getIntervals().leaseNanos();
+                            runtime.getNowNanos() + runtime.intervals().leaseNanos();
                 }
             });
         }
     }
 
     private boolean isController() {
-        Topology topology = context.topology();
         ShardMap shardMap = topology.getShardMap();
         if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
             return shardMap.getRecoveryMemberId() == topology.getMemberId();
         }
         VoterSet voters = topology.findVotersIfVoting(ShardRecords.computeSystemShard(shardMap));
         return voters != null
-                && context.detector().isHealthy()
+                && detector.isHealthy()
                 && voters.hasLiveMajority()
-                && Integer.numberOfTrailingZeros(voters.getLiveSites()) == context.getSite();
+                && Integer.numberOfTrailingZeros(voters.getLiveSites()) == topology.getSite();
     }
 
     private ShardMap planMap(ShardMap shardMap) {
         ShardMap planned = MapPlanner.planMap(shardMap, monitor.collectObservations());
         return planned.getVersion() > shardMap.getVersion()
                 ? planned
-                : backupChanges.endExpiredCut(shardMap, context.getNowNanos());
+                : backupChanges.endExpiredCut(shardMap, runtime.getNowNanos());
     }
 
     /** Executes an operator's change. This node need not be the controller. */
@@ -113,10 +124,10 @@ final class Controller {
                     ErrorCode.UNAVAILABLE, "Another change to the shard map is in progress"));
             return;
         }
-        int memberId = context.topology().getMemberId();
+        int memberId = topology.getMemberId();
         updateMap(
                 shardMap -> OperatorChanges.applyChange(shardMap, change, memberId),
-                ShardMaps.needsTakeover(context.topology().getShardMap(), change),
+                ShardMaps.needsTakeover(topology.getShardMap(), change),
                 onFinished);
     }
 
@@ -146,7 +157,7 @@ final class Controller {
     }
 
     void handleAdmissionRequest(AdmissionRequest request) {
-        if (context.topology().findMember(request.getReplacedMemberId()) != null) {
+        if (topology.findMember(request.getReplacedMemberId()) != null) {
             monitor.handleAdmissionRequest(request);
             needsPlan = true;
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
@@ -17,9 +18,11 @@ import io.kopra.core.proto.FallbackRequest;
 import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaImage;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
 import java.util.Objects;
 
@@ -30,16 +33,28 @@ import java.util.Objects;
 final class FallbackAcceptor {
     private static final ByteString STORED_MAP_KEY = RowSpace.USER.encodeKey(MapStore.MAP_KEY);
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
     private final MembershipSender sender;
     private final MapStore store;
     private FallbackState state;
 
-    FallbackAcceptor(NodeContext context, MembershipSender sender, MapStore store) {
-        this.context = context;
+    FallbackAcceptor(
+            NodeRuntime runtime,
+            Topology topology,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            MembershipSender sender,
+            MapStore store) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.batches = batches;
+        this.replicas = replicas;
         this.sender = sender;
         this.store = store;
-        try (StoreSnapshot snapshot = context.runtime().environment().storage().acquireSnapshot()) {
+        try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
             ByteString stored = snapshot.getValue(Table.METADATA, StoreKeys.MAP_FALLBACK);
             state = StoredMessages.parseMessage(
                     FallbackState.parser(), Objects.requireNonNullElse(stored, ByteString.EMPTY));
@@ -57,7 +72,7 @@ final class FallbackAcceptor {
     }
 
     void handleRequest(int proposerId, FallbackRequest request) {
-        if (!isSourceIn(request.getEpoch()) || !context.topology().isDiskVerified()) {
+        if (!isSourceIn(request.getEpoch()) || !topology.isDiskVerified()) {
             return;
         }
         FallbackState.Builder vote =
@@ -67,14 +82,12 @@ final class FallbackAcceptor {
         }
         mergeState(vote.build());
         FallbackState savedState = state;
-        context.batches()
-                .runAfterSync(() -> context.replicas().withReplica(ShardRecords.SYSTEM_GROUP_ID, replica -> {
-                    ReplicaImage image = new ReplicaImage(replica);
-                    context.runtime()
-                            .queryStore(
-                                    snapshot -> describeLog(image, snapshot).setState(savedState),
-                                    reply -> sendReply(proposerId, reply.build()));
-                }));
+        batches.runAfterSync(() -> replicas.withReplica(ShardRecords.SYSTEM_GROUP_ID, replica -> {
+            ReplicaImage image = new ReplicaImage(replica);
+            runtime.queryStore(
+                    snapshot -> describeLog(image, snapshot).setState(savedState),
+                    reply -> sendReply(proposerId, reply.build()));
+        }));
     }
 
     /** Also publishes a committed map, because the only node that adopted it may have lost its disk. */
@@ -82,7 +95,7 @@ final class FallbackAcceptor {
         sender.sendMessage(
                 proposerId, Lane.CONTROL, MembershipMessage.newBuilder().setFallbackReply(reply));
         if (reply.getIsLoggedMapCommitted()) {
-            context.runtime().timers().scheduleAfter(0, () -> store.publishMap(reply.getLoggedMap()));
+            runtime.timers().scheduleAfter(0, () -> store.publishMap(reply.getLoggedMap()));
         }
     }
 
@@ -99,26 +112,23 @@ final class FallbackAcceptor {
             merged.setAcceptedBallot(other.getAcceptedBallot()).setAcceptedMap(other.getAcceptedMap());
         }
         state = merged.build();
-        context.batches().saveMetadata(StoreKeys.MAP_FALLBACK, state.toByteString());
+        batches.saveMetadata(StoreKeys.MAP_FALLBACK, state.toByteString());
         stopVotingIfPromised();
     }
 
     private void stopVotingIfPromised() {
         if (hasPromised()) {
-            context.topology()
-                    .stopVoting(
-                            ShardRecords.computeSystemShard(context.topology().getShardMap()));
+            topology.stopVoting(ShardRecords.computeSystemShard(topology.getShardMap()));
         }
     }
 
     private boolean isSourceIn(long epoch) {
         return epoch == getSystemShard().getEpoch()
-                && ShardRecords.getSourceId(getSystemShard(), context.getSite())
-                        == context.topology().getMemberId();
+                && ShardRecords.getSourceId(getSystemShard(), topology.getSite()) == topology.getMemberId();
     }
 
     private Shard getSystemShard() {
-        return ShardRecords.getSystemShard(context.topology().getShardMap());
+        return ShardRecords.getSystemShard(topology.getShardMap());
     }
 
     /** Finds the latest map in the rows and the retained entries. Blocks. */

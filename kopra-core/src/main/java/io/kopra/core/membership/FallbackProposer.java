@@ -2,6 +2,7 @@ package io.kopra.core.membership;
 
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.MembershipSender;
@@ -12,8 +13,9 @@ import io.kopra.core.proto.FallbackReply;
 import io.kopra.core.proto.FallbackRequest;
 import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -32,7 +34,9 @@ final class FallbackProposer {
             .thenComparing(FallbackReply::getIsLoggedMapCommitted)
             .thenComparing(FallbackReply::getLogBallot, Ballots::compareBallots);
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
     private final MembershipSender sender;
     private final FallbackAcceptor acceptor;
     private final ShardCopier copier;
@@ -46,12 +50,16 @@ final class FallbackProposer {
     private long nextAttemptNanos = Long.MAX_VALUE;
 
     FallbackProposer(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
             MembershipSender sender,
             FallbackAcceptor acceptor,
             ShardCopier copier,
             MapStore store) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
         this.sender = sender;
         this.acceptor = acceptor;
         this.copier = copier;
@@ -60,26 +68,26 @@ final class FallbackProposer {
 
     /** A member that has finished its copy proposes; so does a source that has promised, in case that member has failed. */
     void runTick() {
-        VoterSet voters = context.topology().findVoters(getSystemShardIndex());
+        VoterSet voters = topology.findVoters(getSystemShardIndex());
         boolean isBlocked = voters != null && hasCopied(getShardMap()) && !voters.hasLiveMajority();
         if ((!isBlocked && !acceptor.hasPromised()) || getShardMap().getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
             nextAttemptNanos = Long.MAX_VALUE;
             cancelAttempt();
         } else if (nextAttemptNanos == Long.MAX_VALUE) {
             scheduleAttempt();
-        } else if (context.getNowNanos() >= nextAttemptNanos) {
+        } else if (runtime.getNowNanos() >= nextAttemptNanos) {
             scheduleAttempt();
             startPhase(FallbackRequest.newBuilder()
                     .setEpoch(getSystemShard().getEpoch())
-                    .setBallot(context.createBallot(++highestRound, 0)));
+                    .setBallot(localVoter.createBallot(++highestRound, 0)));
         }
     }
 
     /** The delay is random, so that proposers rarely compete. */
     private void scheduleAttempt() {
-        long leaseNanos = context.getIntervals().leaseNanos();
+        long leaseNanos = runtime.intervals().leaseNanos();
         nextAttemptNanos =
-                context.getNowNanos() + context.runtime().environment().random().nextLong(leaseNanos, 2 * leaseNanos);
+                runtime.getNowNanos() + runtime.environment().random().nextLong(leaseNanos, 2 * leaseNanos);
     }
 
     private void cancelAttempt() {
@@ -119,8 +127,8 @@ final class FallbackProposer {
         }
         if (current.hasProposedMap()) {
             cancelAttempt();
-            context.countEvent(EventCounts.Event.MAP_FALLBACKS);
-            context.runtime().timers().scheduleAfter(0, () -> store.publishMap(current.getProposedMap()));
+            runtime.countEvent(EventCounts.Event.MAP_FALLBACKS);
+            runtime.timers().scheduleAfter(0, () -> store.publishMap(current.getProposedMap()));
         } else {
             startPhase(current.toBuilder().setProposedMap(chooseMap()));
         }
@@ -145,7 +153,7 @@ final class FallbackProposer {
         }
         MapEditor editor = new MapEditor(base);
         if (hasCopied(base)) {
-            editor.finishJoin(getSystemShardIndex(), context.getSite());
+            editor.finishJoin(getSystemShardIndex(), topology.getSite());
         } else {
             editor.renewEpoch(getSystemShardIndex());
         }
@@ -154,14 +162,12 @@ final class FallbackProposer {
 
     private boolean hasCopied(ShardMap shardMap) {
         long joinEpoch = ShardRecords.getJoinEpoch(
-                ShardRecords.getSystemShard(shardMap),
-                context.getSite(),
-                context.topology().getMemberId());
+                ShardRecords.getSystemShard(shardMap), topology.getSite(), topology.getMemberId());
         return joinEpoch != 0 && copier.getCopiedJoinEpochs().getOrDefault(getSystemShardIndex(), 0L) == joinEpoch;
     }
 
     private ShardMap getShardMap() {
-        return context.topology().getShardMap();
+        return topology.getShardMap();
     }
 
     private Shard getSystemShard() {

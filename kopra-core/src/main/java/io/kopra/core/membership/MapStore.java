@@ -16,11 +16,13 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.cluster.DirectSender;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -34,15 +36,19 @@ final class MapStore {
     static final ByteString MAP_KEY = ByteString.copyFromUtf8("map");
     private static final int CALL_TIMEOUT_LEASES = 3;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final BatchWriter batches;
     private final Membership.Host host;
     private final DirectSender sender;
     private long minTransactionMillis;
 
-    MapStore(NodeContext context, Membership.Host host) {
-        this.context = context;
+    MapStore(NodeRuntime runtime, Topology topology, BatchWriter batches, Membership.Host host) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.batches = batches;
         this.host = host;
-        sender = new DirectSender(context.runtime(), context.topology().getMemberId());
+        sender = new DirectSender(runtime, topology.getMemberId());
     }
 
     /**
@@ -50,7 +56,7 @@ final class MapStore {
      * or the error, after which the change may still take effect unless {@code change} threw it.
      */
     void updateMap(UnaryOperator<ShardMap> change, Consumer<@Nullable RequestError> onFinished) {
-        if (getShardMap().getRecoveryMemberId() == context.topology().getMemberId()) {
+        if (getShardMap().getRecoveryMemberId() == topology.getMemberId()) {
             forceMap(change, onFinished);
             return;
         }
@@ -95,8 +101,8 @@ final class MapStore {
     void forceMap(UnaryOperator<ShardMap> change, Consumer<@Nullable RequestError> onFinished) {
         ShardMap successor = tryChange(change, onFinished);
         if (successor != null) {
-            context.batches().saveShardMap(successor);
-            context.batches().runAfterSync(() -> {
+            batches.saveShardMap(successor);
+            batches.runAfterSync(() -> {
                 publishMap(successor);
                 onFinished.accept(null);
             });
@@ -119,7 +125,7 @@ final class MapStore {
     }
 
     private Request.Builder createCommit(ShardMap shardMap, long basePosition) {
-        Environment environment = context.runtime().environment();
+        Environment environment = runtime.environment();
         TransactionId id = TransactionId.generateId(
                 Math.max(minTransactionMillis, environment.clock().getWallMillis()), environment.random());
         return Request.newBuilder()
@@ -133,12 +139,12 @@ final class MapStore {
     private void submitRequest(
             Request.Builder request, Consumer<@Nullable RequestError> onError, Consumer<Response> onSuccess) {
         request.setGroupId(ShardRecords.SYSTEM_GROUP_ID).setTimeoutMillis((int)
-                (CALL_TIMEOUT_LEASES * context.getIntervals().leaseNanos() / 1_000_000));
+                (CALL_TIMEOUT_LEASES * runtime.intervals().leaseNanos() / 1_000_000));
         Call call = Call.newBuilder().setRequest(request).setIsPrivileged(true).build();
         // A response arrives in the middle of protocol work, where the map must not change.
         host.submitCall(
                 call,
-                response -> context.runtime().timers().scheduleAfter(0, () -> {
+                response -> runtime.timers().scheduleAfter(0, () -> {
                     if (response.hasError()) {
                         minTransactionMillis = Math.max(
                                 minTransactionMillis, response.getError().getMinTransactionTimeMillis());
@@ -157,13 +163,12 @@ final class MapStore {
             Stream.concat(previous.getMembersList().stream(), shardMap.getMembersList().stream())
                     .map(Member::getAddress)
                     .distinct()
-                    .filter(address ->
-                            !address.equals(context.runtime().settings().address()))
+                    .filter(address -> !address.equals(runtime.settings().address()))
                     .forEach(address -> sender.sendShardMap(address, getShardMap()));
         }
     }
 
     private ShardMap getShardMap() {
-        return context.topology().getShardMap();
+        return topology.getShardMap();
     }
 }

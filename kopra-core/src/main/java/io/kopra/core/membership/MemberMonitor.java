@@ -1,13 +1,14 @@
 package io.kopra.core.membership;
 
 import io.kopra.api.proto.Member;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.MemberProbe;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -34,12 +35,14 @@ final class MemberMonitor {
         long epochToken;
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
     private final MembershipSender sender;
     private final Map<Integer, MemberView> views = new HashMap<>();
 
-    MemberMonitor(NodeContext context, MembershipSender sender) {
-        this.context = context;
+    MemberMonitor(NodeRuntime runtime, Topology topology, MembershipSender sender) {
+        this.runtime = runtime;
+        this.topology = topology;
         this.sender = sender;
     }
 
@@ -50,12 +53,12 @@ final class MemberMonitor {
 
     /** Sends the probes that are due, and returns whether there were any. A silent member is probed often. */
     boolean tryProbeMembers(boolean isSettled) {
-        long nowNanos = context.getNowNanos();
-        long retryNanos = context.getIntervals().getRetryNanos();
-        long idleNanos = Math.min(IDLE_PROBE_LEASES * context.getIntervals().leaseNanos(), getReplacementNanos() / 4);
-        views.keySet().removeIf(memberId -> context.topology().findMember(memberId) == null);
+        long nowNanos = runtime.getNowNanos();
+        long retryNanos = runtime.intervals().getRetryNanos();
+        long idleNanos = Math.min(IDLE_PROBE_LEASES * runtime.intervals().leaseNanos(), getReplacementNanos() / 4);
+        views.keySet().removeIf(memberId -> topology.findMember(memberId) == null);
         boolean hasProbed = false;
-        for (Member member : context.topology().getShardMap().getMembersList()) {
+        for (Member member : topology.getShardMap().getMembersList()) {
             MemberView view = getView(member.getMemberId());
             boolean isUrgent = !isSettled || view.silentSinceNanos != Long.MAX_VALUE;
             if (view.lastProbeNanos == 0 || nowNanos - view.lastProbeNanos >= (isUrgent ? retryNanos : idleNanos)) {
@@ -75,7 +78,7 @@ final class MemberMonitor {
         MemberView view = getView(memberId);
         view.report = report;
         view.liveUntilNanos =
-                context.getNowNanos() + LIVE_LEASES * context.getIntervals().leaseNanos();
+                runtime.getNowNanos() + LIVE_LEASES * runtime.intervals().leaseNanos();
         view.silentSinceNanos = Long.MAX_VALUE;
         view.admissionToken = 0;
         view.epochToken = 0;
@@ -92,8 +95,8 @@ final class MemberMonitor {
     }
 
     Observations collectObservations() {
-        long nowNanos = context.getNowNanos();
-        long downNanos = DOWN_LEASES * context.getIntervals().leaseNanos();
+        long nowNanos = runtime.getNowNanos();
+        long downNanos = DOWN_LEASES * runtime.intervals().leaseNanos();
         Observations observations =
                 new Observations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>());
         views.forEach((memberId, view) -> {
@@ -116,7 +119,7 @@ final class MemberMonitor {
     }
 
     private long getReplacementNanos() {
-        return context.runtime().settings().timing().replacementDelay().toNanos();
+        return runtime.settings().timing().replacementDelay().toNanos();
     }
 
     private MemberView getView(int memberId) {

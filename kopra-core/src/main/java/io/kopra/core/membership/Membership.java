@@ -6,7 +6,10 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.ClusterClocks;
+import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.CopySource;
@@ -23,8 +26,13 @@ import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ResyncSummary;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.RecoveredState;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.ShardTerms;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +50,11 @@ public final class Membership {
         void adoptShardMap(ShardMap shardMap);
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Messenger messenger;
+    private final BatchWriter batches;
+    private final ShardTerms terms;
     private final Controller controller;
     private final ShardCopier copier;
     private final CopySource source;
@@ -55,25 +67,59 @@ public final class Membership {
 
     /** {@code maxLeaseNanos} is the longest lease that this member has ever granted. */
     public Membership(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            FailureDetector detector,
+            Messenger messenger,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
             ClusterClocks clocks,
             Host host,
             ChangeLog changeLog,
             RecoveredState recovered,
             long maxLeaseNanos) {
-        this.context = context;
-        MapStore store = new MapStore(context, host);
-        controller = new Controller(context, store, this::sendMessage);
-        copier = new ShardCopier(context, clocks, this::sendMessage, changeLog, recovered.copiedJoinEpochs());
-        fallbackAcceptor = new FallbackAcceptor(context, this::sendMessage, store);
-        fallbackProposer = new FallbackProposer(context, this::sendMessage, fallbackAcceptor, copier, store);
-        source = new CopySource(context, this::sendMessage, maxLeaseNanos, this::createSummary);
-        cleaner = new ShardCleaner(context, recovered);
+        this.runtime = runtime;
+        this.topology = topology;
+        this.messenger = messenger;
+        this.batches = batches;
+        this.terms = terms;
+        MapStore store = new MapStore(runtime, topology, batches, host);
+        controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
+        copier = new ShardCopier(
+                runtime,
+                topology,
+                localVoter,
+                batches,
+                replicas,
+                replicaLog,
+                terms,
+                clocks,
+                this::sendMessage,
+                changeLog,
+                recovered.copiedJoinEpochs());
+        fallbackAcceptor = new FallbackAcceptor(runtime, topology, batches, replicas, this::sendMessage, store);
+        fallbackProposer =
+                new FallbackProposer(runtime, topology, localVoter, this::sendMessage, fallbackAcceptor, copier, store);
+        source = new CopySource(
+                runtime,
+                topology,
+                localVoter,
+                batches,
+                replicas,
+                replicaLog,
+                terms,
+                this::sendMessage,
+                maxLeaseNanos,
+                this::createSummary);
+        cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);
     }
 
     /** Starts to resync from the baseline in {@code nodeRecord}. The node must not vote until that is finished. */
     public Resync startResync(NodeRecord nodeRecord, IntPredicate isExempt) {
-        Resync started = new Resync(context, this::sendMessage, copier, nodeRecord, isExempt);
+        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt);
         resync = started;
         return started;
     }
@@ -154,8 +200,7 @@ public final class Membership {
 
     /** A starting node uses no relay, so its link to the controller may be down. */
     public void handleEpochRequest(EpochRequest request) {
-        for (int memberId :
-                ShardRecords.getSystemShard(context.topology().getShardMap()).getMemberIdsList()) {
+        for (int memberId : ShardRecords.getSystemShard(topology.getShardMap()).getMemberIdsList()) {
             sendMessage(memberId, Lane.CONTROL, MembershipMessage.newBuilder().setEpochRequest(request));
         }
         controller.handleEpochRequest(request);
@@ -167,10 +212,10 @@ public final class Membership {
     }
 
     private void answerProbe(int controllerId) {
-        if (resync == null && !context.batches().isStalled()) {
+        if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
-                    .setIsDiskFull(context.isDiskFull())
-                    .addAllProcedureNames(context.topology().getProcedureNames())
+                    .setIsDiskFull(runtime.isDiskFull())
+                    .addAllProcedureNames(topology.getProcedureNames())
                     .putAllCopiedJoinEpochs(copier.getCopiedJoinEpochs());
             sendMessage(
                     controllerId, Lane.CONTROL, MembershipMessage.newBuilder().setMemberReport(report));
@@ -179,15 +224,14 @@ public final class Membership {
 
     private void sendMessage(int memberId, Lane lane, MembershipMessage.Builder builder) {
         MembershipMessage message = builder.build();
-        if (memberId == context.topology().getMemberId()) {
-            Member self = Objects.requireNonNull(context.topology().findMember(memberId));
-            context.runtime().timers().scheduleAfter(0, () -> handleMessage(self, message));
+        if (memberId == topology.getMemberId()) {
+            Member self = Objects.requireNonNull(topology.findMember(memberId));
+            runtime.timers().scheduleAfter(0, () -> handleMessage(self, message));
         } else {
-            context.messenger()
-                    .sendToMember(
-                            memberId,
-                            lane,
-                            NodeMessage.newBuilder().setMembership(message).build());
+            messenger.sendToMember(
+                    memberId,
+                    lane,
+                    NodeMessage.newBuilder().setMembership(message).build());
         }
     }
 }

@@ -5,8 +5,9 @@ import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,9 @@ final class DeadLetterCounts {
     /** The limit is otherwise a fraction of the cache's capacity in groups, which follows the heap size. */
     private static final int MIN_GROUP_LIMIT = 100;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final ReplicaCache replicas;
     private final int maxGroupCount;
     private final Map<String, Long> countsByGroupId = new HashMap<>();
     private long deadLetterCount;
@@ -33,10 +36,11 @@ final class DeadLetterCounts {
     /** Null unless a scan is under way. */
     private @Nullable ByteString nextPageToken = ByteString.EMPTY;
 
-    DeadLetterCounts(NodeContext context) {
-        this.context = context;
-        maxGroupCount = Math.max(
-                MIN_GROUP_LIMIT, context.runtime().settings().capacity().maxCachedGroups() / 8);
+    DeadLetterCounts(NodeRuntime runtime, Topology topology, ReplicaCache replicas) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.replicas = replicas;
+        maxGroupCount = Math.max(MIN_GROUP_LIMIT, runtime.settings().capacity().maxCachedGroups() / 8);
     }
 
     void fillStatus(NodeStatus.Builder status) {
@@ -50,8 +54,8 @@ final class DeadLetterCounts {
         }
         removeGroup(replica.getGroupId());
         if (state.getDeadLetterCount() == 0
-                || state.getPlacement().getHomeSite() != context.getSite()
-                || context.topology().findVoters(replica.getShard()) == null) {
+                || state.getPlacement().getHomeSite() != topology.getSite()
+                || topology.findVoters(replica.getShard()) == null) {
             return;
         }
         if (countsByGroupId.size() < maxGroupCount) {
@@ -63,7 +67,6 @@ final class DeadLetterCounts {
     }
 
     void runTick() {
-        Topology topology = context.topology();
         if (shardMapVersion != topology.getShardMap().getVersion()) {
             shardMapVersion = topology.getShardMap().getVersion();
             countsByGroupId.keySet().stream()
@@ -73,7 +76,7 @@ final class DeadLetterCounts {
         }
         if (nextPageToken == null && hasOmittedGroups && countsByGroupId.size() <= maxGroupCount / 2) {
             hasOmittedGroups = false;
-            context.replicas().storeAllReplicas(() -> nextPageToken = ByteString.EMPTY);
+            replicas.storeAllReplicas(() -> nextPageToken = ByteString.EMPTY);
         }
         if (nextPageToken != null && !isReading) {
             readPage(nextPageToken);
@@ -87,12 +90,11 @@ final class DeadLetterCounts {
                 .setRequiresDeadLetters(true)
                 .build();
         isReading = true;
-        context.runtime().queryStore(snapshot -> GroupListing.readPage(snapshot, request), page -> {
+        runtime.queryStore(snapshot -> GroupListing.readPage(snapshot, request), page -> {
             isReading = false;
             nextPageToken = page.getNextPageToken().isEmpty() ? null : page.getNextPageToken();
             // A stored header may be older than its replica.
-            page.getGroupsList()
-                    .forEach(group -> context.replicas().withReplica(group.getGroupId(), this::updateCount));
+            page.getGroupsList().forEach(group -> replicas.withReplica(group.getGroupId(), this::updateCount));
         });
     }
 

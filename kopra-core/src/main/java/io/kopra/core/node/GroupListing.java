@@ -13,15 +13,16 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Lists the groups in the shards of this node, from their stored headers. */
-record GroupListing(NodeContext context) {
+record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replicas) {
     private static final int MAX_LISTED_GROUPS = 10_000;
 
     void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
@@ -34,18 +35,17 @@ record GroupListing(NodeContext context) {
                                     request.getShards().getEndShard() - 1,
                                     request.getShards().getMinShardMapVersion()));
         }
-        Runnable readPage = () -> context.runtime()
-                .queryStore(snapshot -> readPage(snapshot, request), page -> onPage.accept(finishPage(request, page)));
+        Runnable readPage = () -> runtime.queryStore(
+                snapshot -> readPage(snapshot, request), page -> onPage.accept(finishPage(request, page)));
         // A backup needs every page complete, also if this node has restarted or copied the shard since the first.
         if (request.getPageToken().isEmpty() || request.hasShards()) {
-            context.replicas().storeAllReplicas(readPage);
+            replicas.storeAllReplicas(readPage);
         } else {
             readPage.run();
         }
     }
 
     private boolean isVoting(ShardRange shards) {
-        Topology topology = context.topology();
         return topology.getShardMap().getVersion() >= shards.getMinShardMapVersion()
                 && shards.getFirstShard() >= 0
                 && shards.getFirstShard() < shards.getEndShard()
@@ -63,7 +63,6 @@ record GroupListing(NodeContext context) {
                             .setNextPageToken(findStartKey(request))
                             .build();
         }
-        Topology topology = context.topology();
         List<String> groupIds = page.getGroupsList().stream()
                 .map(ListedGroup::getGroupId)
                 .filter(groupId -> topology.findVoters(topology.computeShard(groupId)) != null)

@@ -12,9 +12,12 @@ import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.Placements;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.RowView;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,26 +30,38 @@ final class Inspector {
     private static final int MIN_ROW_COST_BYTES = 256;
 
     private final Roles roles;
-    private final NodeContext context;
+    private final NodeRuntime runtime;
     private final Topology topology;
+    private final LocalVoter localVoter;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
 
-    Inspector(Roles roles) {
+    Inspector(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            Roles roles) {
         this.roles = roles;
-        context = roles.context;
-        topology = context.topology();
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.batches = batches;
+        this.replicas = replicas;
     }
 
     void fillStatus(NodeStatus.Builder status) {
         status.setSiteName(topology.getSiteName(topology.getSite()))
                 .setMemberId(topology.getMemberId())
-                .setIncarnation(context.incarnation())
+                .setIncarnation(localVoter.incarnation())
                 .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
                 .setUnreadChangeCount(roles.backlog.countUnprocessedChanges())
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
-                        context.runtime().environment().clock().getWallMillis()))
+                        runtime.environment().clock().getWallMillis()))
                 .addAllDivergences(roles.scrubber.getDivergences())
-                .setIsWalStalled(context.batches().isStalled())
+                .setIsWalStalled(batches.isStalled())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
@@ -71,11 +86,11 @@ final class Inspector {
     }
 
     void describeReplica(DescribeReplicaRequest request, Consumer<ReplicaStatus> onStatus) {
-        context.replicas().withReplica(request.getGroupId(), replica -> {
+        replicas.withReplica(request.getGroupId(), replica -> {
             ReplicaStatus.Builder status = describeReplica(replica);
             RowSpace userSpace = RowSpace.getUserSpace(replica.getState());
             if (replica.hasRows() && (request.getIncludesChecksum() || request.getMaxMeasuredBytes() > 0)) {
-                context.replicas().queryRows(replica, rows -> describeRows(request, userSpace, rows, status), onStatus);
+                replicas.queryRows(replica, rows -> describeRows(request, userSpace, rows, status), onStatus);
             } else {
                 onStatus.accept(status.build());
             }
@@ -114,14 +129,14 @@ final class Inspector {
         Placement placement = replica.getPlacement();
         Mark mark = replica.getMark();
         LongUnaryOperator toClientPosition = position ->
-                ClientPositions.computePosition(position, context.getShardOffset(replica), replica.getState());
+                ClientPositions.computePosition(position, localVoter.getShardOffset(replica), replica.getState());
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()
                 .addAllFullSites(topology.listSiteNames(Placements.getRowSites(placement)))
                 .addAllReaderSites(topology.listSiteNames(placement.getReaderSites()))
-                .setIsLeader(context.isLeading(replica))
+                .setIsLeader(localVoter.isLeading(replica))
                 .setHasRows(replica.hasRows())
                 .setLastPosition(toClientPosition.applyAsLong(replica.getLastPosition()))
-                .setCommitPosition(context.getClientPosition(replica))
+                .setCommitPosition(localVoter.getClientPosition(replica))
                 .setStablePosition(toClientPosition.applyAsLong(replica.getStablePosition()))
                 .setMarkedPosition(mark == null ? 0 : toClientPosition.applyAsLong(mark.getPosition()))
                 .setWaitingRequestCount(roles.writes.countWaitingWrites(replica))
@@ -142,7 +157,7 @@ final class Inspector {
     }
 
     private List<String> listProblems(Replica replica) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (voters == null) {
             return List.of("This node does not vote in the group's shard");
         }
@@ -154,15 +169,15 @@ final class Inspector {
                     .formatted(topology.listSiteNames(liveSites)));
         } else if (!roles.leases.hasMajorityGrant(voters)) {
             problems.add("Current reads need a round trip: this node lacks leases from a majority");
-        } else if (!voters.hasWritableMajority(context.isDiskFull())) {
+        } else if (!voters.hasWritableMajority(runtime.isDiskFull())) {
             problems.add("Only deletes are accepted: too few voters have free disk space");
         }
         if ((placement.getReaderSites() & ~liveSites) != 0) {
             problems.add("The next write may wait for the leases of unreachable readers "
                     + topology.listSiteNames(placement.getReaderSites() & ~liveSites));
         }
-        if (context.isLeading(replica)
-                && placement.getHomeSite() != context.getSite()
+        if (localVoter.isLeading(replica)
+                && placement.getHomeSite() != topology.getSite()
                 && Placements.isAssigned(placement)) {
             problems.add("The group is led away from its home, " + topology.getSiteName(placement.getHomeSite()));
         }
@@ -179,7 +194,7 @@ final class Inspector {
         if (replica.needsRows()) {
             problems.add("This replica is copying the rows from another site");
         }
-        if (context.batches().isStalled() || context.batches().isBacklogged()) {
+        if (batches.isStalled() || batches.isBacklogged()) {
             problems.add("This node's disk is not keeping up");
         }
         return problems;

@@ -228,7 +228,7 @@ public final class Node {
             status.setClusterId(shardMap.getClusterId()).setShardMapVersion(shardMap.getVersion());
         }
         if (running != null && running.isDiskVerified()) {
-            new Inspector(running.getRoles()).fillStatus(status);
+            running.createInspector().fillStatus(status);
         } else if (startupCheck != null) {
             status.setMemberId(startupCheck.getMemberId())
                     .setWaitingReason(running == null ? startupCheck.describeWait() : running.describeWait());
@@ -248,7 +248,7 @@ public final class Node {
     /** Moves the state of every group from the WAL to the store, if the node is running, and then runs {@code onStored}. */
     public void storeAllGroups(Runnable onStored) {
         if (getState() == NodeState.RUNNING) {
-            getRunningNode().getRoles().context.replicas().storeAllReplicas(onStored);
+            getRunningNode().storeAllReplicas(onStored);
         } else {
             onStored.run();
         }
@@ -266,12 +266,12 @@ public final class Node {
 
     public void describeReplica(DescribeReplicaRequest request, Consumer<ReplicaStatus> onStatus) {
         RequestValidator.validateGroupId(request.getGroupId());
-        new Inspector(getRunningNode().getRoles()).describeReplica(request, onStatus);
+        getRunningNode().createInspector().describeReplica(request, onStatus);
     }
 
     /** Lists one page of the local groups. Throws {@link KopraException} if the node is not running. */
     public void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
-        new GroupListing(getRunningNode().getRoles().context).listGroups(request, onPage);
+        getRunningNode().createGroupListing().listGroups(request, onPage);
     }
 
     /**

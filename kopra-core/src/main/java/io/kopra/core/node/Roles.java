@@ -8,6 +8,9 @@ import io.kopra.core.catchup.Repairer;
 import io.kopra.core.catchup.SnapshotReceiver;
 import io.kopra.core.catchup.SnapshotSender;
 import io.kopra.core.clock.ClusterClocks;
+import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.BacklogReader;
 import io.kopra.core.coordinator.ChangeLog;
@@ -29,13 +32,19 @@ import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.read.ReadService;
 import io.kopra.core.read.ReaderPromotion;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.WorkKind;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.scrub.UploadCollector;
 import io.kopra.core.transaction.Evaluator;
@@ -53,7 +62,11 @@ import java.util.function.Consumer;
 
 /** The protocol roles of a running node, wired together, and the dispatch of group messages and ticks to them. */
 final class Roles {
-    final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final FailureDetector detector;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
     final ChangeLog changeLog;
     final LeaseGrantor grantor;
     final LeaseHolder leases;
@@ -88,45 +101,134 @@ final class Roles {
     private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
 
     Roles(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            FailureDetector detector,
+            Messenger messenger,
+            GroupMessenger groupMessenger,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
             ClusterClocks clocks,
             RecoveredState recovered,
             PeerRecords peerRecords,
             long maxLeaseNanos,
             Evaluator evaluator) {
-        this.context = context;
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.detector = detector;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
         this.clocks = clocks;
-        changeLog = new ChangeLog(context, recovered);
-        grantor = new LeaseGrantor(context, clocks, changeLog, peerRecords, maxLeaseNanos);
-        backlog = new BacklogReader(context, peerRecords);
-        leases = new LeaseHolder(context, clocks, peerRecords, backlog);
-        takeovers = new Takeovers(context, leases, grantor);
+        changeLog = new ChangeLog(runtime, topology, localVoter, batches, recovered);
+        grantor = new LeaseGrantor(
+                runtime,
+                topology,
+                localVoter,
+                messenger,
+                batches,
+                terms,
+                clocks,
+                changeLog,
+                peerRecords,
+                maxLeaseNanos);
+        backlog = new BacklogReader(runtime, topology, messenger, replicas, replicaLog, peerRecords);
+        leases = new LeaseHolder(
+                runtime,
+                topology,
+                localVoter,
+                detector,
+                messenger,
+                batches,
+                replicas,
+                replicaLog,
+                terms,
+                clocks,
+                peerRecords,
+                backlog);
+        takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor);
 
-        retention = new Retention(context);
-        RepairPacer pacer = new RepairPacer(context.getIntervals());
-        learner =
-                new Learner(context, retention, entryCount -> pacer.tryChargeFetch(context.getNowNanos(), entryCount));
-        acceptor = new Acceptor(context, changeLog, grantor, retention, learner);
-        replicator = new Replicator(context, acceptor, retention, learner, grantor, clocks);
-        elections = new Elections(context, replicator, leases);
-        LeaderChoice leaderChoice = new LeaderChoice(context, leases);
+        retention = new Retention(runtime, localVoter, groupMessenger, batches, replicaLog);
+        RepairPacer pacer = new RepairPacer(runtime.intervals());
+        learner = new Learner(
+                runtime,
+                groupMessenger,
+                batches,
+                replicaLog,
+                retention,
+                entryCount -> pacer.tryChargeFetch(runtime.getNowNanos(), entryCount));
+        acceptor = new Acceptor(
+                runtime,
+                localVoter,
+                messenger,
+                groupMessenger,
+                batches,
+                replicaLog,
+                terms,
+                changeLog,
+                grantor,
+                retention,
+                learner);
+        replicator = new Replicator(
+                runtime,
+                topology,
+                localVoter,
+                messenger,
+                groupMessenger,
+                batches,
+                acceptor,
+                retention,
+                learner,
+                grantor,
+                clocks);
+        elections = new Elections(
+                runtime, topology, localVoter, messenger, replicas, replicaLog, terms, replicator, leases);
+        LeaderChoice leaderChoice = new LeaderChoice(runtime, topology, detector, terms, leases);
 
-        repairer = new Repairer(context, leaderChoice, learner, replicator, elections, retention);
-        snapshotSender = new SnapshotSender(context);
-        snapshotReceiver = new SnapshotReceiver(context, learner, retention);
-        overdueCheck = new OverdueCheck(context);
+        repairer = new Repairer(
+                runtime,
+                localVoter,
+                groupMessenger,
+                replicaLog,
+                leaderChoice,
+                learner,
+                replicator,
+                elections,
+                retention);
+        snapshotSender = new SnapshotSender(groupMessenger, replicas);
+        snapshotReceiver =
+                new SnapshotReceiver(runtime, localVoter, groupMessenger, batches, replicaLog, learner, retention);
+        overdueCheck = new OverdueCheck(runtime, replicas);
 
         recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
 
-        scrubber = new Scrubber(context, new UploadCollector(context, this::submitCall));
-        deadLetters = new DeadLetterCounts(context);
+        scrubber = new Scrubber(
+                runtime,
+                topology,
+                localVoter,
+                detector,
+                groupMessenger,
+                batches,
+                replicas,
+                replicaLog,
+                new UploadCollector(runtime, localVoter, replicas, this::submitCall));
+        deadLetters = new DeadLetterCounts(runtime, topology, replicas);
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
-        forwarder = new Forwarder(context, clocks);
-        currentReads = new CurrentReads(context, leases, replicator, repairer);
-        placementPolicy = new PlacementPolicy(context, leases);
-        promotion = new ReaderPromotion(context, leaderChoice, placementPolicy, this::submitCall);
+        forwarder = new Forwarder(runtime, topology, localVoter, messenger, clocks);
+        currentReads = new CurrentReads(
+                runtime, localVoter, messenger, groupMessenger, replicas, replicaLog, leases, replicator, repairer);
+        placementPolicy = new PlacementPolicy(runtime, topology, leases);
+        promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         backgroundRepair = new BackgroundRepair(
-                context,
+                runtime,
+                topology,
+                localVoter,
+                detector,
+                batches,
+                replicas,
+                replicaLog,
                 repairer,
                 pacer,
                 snapshotReceiver,
@@ -138,24 +240,39 @@ final class Roles {
                         this::resumeOutbox,
                         WorkKind.NON_PREFERRED_LEADER,
                         promotion::reclaimLeadership));
-        reads = new ReadService(context, currentReads, leaderChoice, forwarder, repairer, promotion);
+        reads = new ReadService(
+                runtime, topology, localVoter, replicas, currentReads, leaderChoice, forwarder, repairer, promotion);
         outboxes = new OutboxDispatcher(
-                new NodeOutboxHost(context, this::submitCall),
-                context.runtime().settings().capacity().maxBufferedBytes() / 2,
+                new NodeOutboxHost(runtime, localVoter, replicas, this::submitCall),
+                runtime.settings().capacity().maxBufferedBytes() / 2,
                 OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
-        writes = new WritePipeline(context, elections, replicator, currentReads, placementPolicy, evaluator, outboxes);
-        watches = new WatchService(context, leases, currentReads, repairer);
-        router = new Router(context, leaderChoice, forwarder, reads, writes, watches, repairer);
-        calls = new CallTable(context, router::routeCall);
+        writes = new WritePipeline(
+                runtime,
+                topology,
+                localVoter,
+                batches,
+                replicas,
+                elections,
+                replicator,
+                currentReads,
+                placementPolicy,
+                evaluator,
+                outboxes);
+        watches = new WatchService(runtime, topology, localVoter, replicaLog, leases, currentReads, repairer);
+        router = new Router(
+                runtime, topology, localVoter, replicas, leaderChoice, forwarder, reads, writes, watches, repairer);
+        calls = new CallTable(runtime, topology, replicas, router::routeCall);
     }
 
     /** Executes a valid call that starts at this node. */
     void submitCall(Call call, Consumer<Response> onResponse) {
         long timeoutMillis = Integer.toUnsignedLong(call.getRequest().getTimeoutMillis());
         long deadlineNanos =
-                context.getNowNanos() + (timeoutMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis) * 1_000_000;
+                runtime.getNowNanos() + (timeoutMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis) * 1_000_000;
         calls.admitCall(
-                call, new PendingCall.Origin(context.getSite(), 0, deadlineNanos, call.getClockEvidence()), onResponse);
+                call,
+                new PendingCall.Origin(localVoter.getSite(), 0, deadlineNanos, call.getClockEvidence()),
+                onResponse);
     }
 
     /** Handles a message from the voter of {@code site}, who is in the same epoch as {@code voters}. */
@@ -177,7 +294,7 @@ final class Roles {
             }
             case Settled settled -> {
                 acceptor.handleSettled(replica, settled);
-                if (settled.held() != null && site != context.getSite()) {
+                if (settled.held() != null && site != localVoter.getSite()) {
                     promotion.reclaimLeadership(replica);
                 }
             }
@@ -189,7 +306,7 @@ final class Roles {
         switch (message.getKindCase()) {
             case PREPARE -> acceptor.handlePrepare(replica, message.getPrepare());
             case PROMISE -> elections.handlePromise(replica, site, message.getPromise());
-            case REJECTED -> context.replicaLog().logPromiseIfHigher(replica, message.getRejected());
+            case REJECTED -> replicaLog.logPromiseIfHigher(replica, message.getRejected());
             case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site, message.getAppliedQuery());
             case FETCH -> repairer.handleFetch(replica, site, message.getFetch());
             case LEARN -> learner.handleLearn(replica, site, message.getLearn());
@@ -215,12 +332,12 @@ final class Roles {
         watches.advanceWatches(replica);
         deadLetters.updateCount(replica);
         overdueCheck.updateCheck(replica);
-        context.replicas().evictIfCold(replica);
+        replicas.evictIfCold(replica);
     }
 
     /** A full site that is down or still reading its backlog would only report that it is behind. */
     private void queryApplied(Replica replica) {
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         retention.queryAppliedIfDecidable(replica, voters, grantor.findCaughtUpSites(voters));
     }
 
@@ -230,7 +347,7 @@ final class Roles {
     }
 
     private void advanceOutbox(Replica replica) {
-        if (WorkKind.OUTBOX.isIn(replica.getWorkKinds()) && context.isLeading(replica)) {
+        if (WorkKind.OUTBOX.isIn(replica.getWorkKinds()) && localVoter.isLeading(replica)) {
             outboxes.handleCommit(replica.getGroupId(), replica.getState());
         } else {
             outboxes.stopDelivery(replica.getGroupId());
@@ -239,7 +356,7 @@ final class Roles {
 
     /** Runs the periodic work. It visits only the groups that have work in progress. */
     void runTick() {
-        boolean hasSentHeartbeats = context.detector().runTick();
+        boolean hasSentHeartbeats = detector.runTick();
         changeLog.settleAccepts();
         grantor.expireGrants();
         if (hasSentHeartbeats) {
@@ -260,6 +377,6 @@ final class Roles {
         backgroundRepair.resumeWork();
         scrubber.runTick();
         deadLetters.runTick();
-        router.getLoadSampler().rotateWindowIfDue(context.getNowNanos());
+        router.getLoadSampler().rotateWindowIfDue(runtime.getNowNanos());
     }
 }

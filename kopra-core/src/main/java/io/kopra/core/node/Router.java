@@ -3,25 +3,31 @@ package io.kopra.core.node;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.core.catchup.Repairer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.read.ReadService;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.LoadSampler;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.WritePipeline;
 
 /** Sends each admitted call to the part of this node, or to the other node, that serves it. */
 public final class Router {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final ReplicaCache replicas;
     private final LeaderChoice leaderChoice;
     private final Forwarder forwarder;
     private final ReadService reads;
@@ -31,14 +37,20 @@ public final class Router {
     private final LoadSampler loadSampler = new LoadSampler();
 
     public Router(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            ReplicaCache replicas,
             LeaderChoice leaderChoice,
             Forwarder forwarder,
             ReadService reads,
             WritePipeline writes,
             WatchService watches,
             Repairer repairer) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.replicas = replicas;
         this.leaderChoice = leaderChoice;
         this.forwarder = forwarder;
         this.reads = reads;
@@ -52,16 +64,16 @@ public final class Router {
     }
 
     public void routeCall(PendingCall call) {
-        if (context.topology().findVotersIfVoting(call.getShard()) == null) {
+        if (topology.findVotersIfVoting(call.getShard()) == null) {
             forwarder.forwardToShard(call);
         } else {
             loadSampler.countRequest(call.getRequest().getGroupId());
-            context.replicas().withReplica(call.getRequest().getGroupId(), replica -> serveCall(replica, call));
+            replicas.withReplica(call.getRequest().getGroupId(), replica -> serveCall(replica, call));
         }
     }
 
     private void serveCall(Replica replica, PendingCall call) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (call.isDone()) {
             return;
         }
@@ -79,7 +91,7 @@ public final class Router {
     /** A witness does not get every entry, so it passes a watch to the nearest full site. */
     private void routeWatch(Replica replica, VoterSet voters, PendingCall call) {
         Placement placement = replica.getPlacement();
-        if (!Placements.isAssigned(placement) || Placements.isRowSite(placement, context.getSite())) {
+        if (!Placements.isAssigned(placement) || Placements.isRowSite(placement, topology.getSite())) {
             watches.serveWatch(replica, voters, call);
         } else if (voters.hasLiveMajority()) {
             forwarder.forwardToFullSite(call, voters, placement);
@@ -94,7 +106,7 @@ public final class Router {
                 ? call.getDelivery().getMessage().getProcedureCall()
                 : call.getRequest().getCommit().getProcedureCall();
         return !procedureCall.getName().isEmpty()
-                && !context.topology().getProcedureNames().contains(procedureCall.getName());
+                && !topology.getProcedureNames().contains(procedureCall.getName());
     }
 
     private void routeWrite(Replica replica, VoterSet voters, PendingCall call) {
@@ -104,20 +116,20 @@ public final class Router {
         }
         int site =
                 leaderChoice.chooseLeaderSite(replica, voters, call.getOrigin().declinedSites());
-        if (site == context.getSite() || leaderChoice.canTakeBack(replica, voters)) {
+        if (site == topology.getSite() || leaderChoice.canTakeBack(replica, voters)) {
             if (voters.mayLackProcedures() && callsMissingProcedure(call.getCall())) {
                 call.sendError(ErrorCode.UNAVAILABLE, "The only site that can lead the group now lacks the procedure");
                 return;
             }
             writes.submitWrite(replica, call);
-            if (call.getRequest().hasCommit() && !call.isDone() && !context.isLeading(replica)) {
-                context.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);
+            if (call.getRequest().hasCommit() && !call.isDone() && !localVoter.isLeading(replica)) {
+                runtime.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);
             }
         } else if (site == LeaderChoice.NO_SITE) {
             repairer.markLaggingReplicas(replica);
             call.sendError(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
         } else {
-            if (replica.getMark() != null && replica.hasRows() && !context.isDiskFull()) {
+            if (replica.getMark() != null && replica.hasRows() && !runtime.isDiskFull()) {
                 repairer.repairEarly(replica);
             }
             forwarder.forwardToSite(call, voters, site);

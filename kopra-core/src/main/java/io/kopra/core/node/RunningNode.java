@@ -23,7 +23,8 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.Route;
 import io.kopra.core.replica.BatchWriter;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -40,7 +41,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A node that is a member of a cluster and takes part in the protocol: frames in, frames and WAL batches out. */
 final class RunningNode implements Membership.Host {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final FailureDetector detector;
+    private final Messenger messenger;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
     private final Topology topology;
     private final ClusterClocks clocks;
     private final PeerRecords peerRecords;
@@ -62,6 +68,8 @@ final class RunningNode implements Membership.Host {
             RecoveredState recovered,
             Evaluator evaluator,
             List<String> procedureNames) {
+        this.runtime = runtime;
+        this.batches = batches;
         this.nodeRecord = nodeRecord;
         topology = new Topology(
                 check.getShardMap(),
@@ -70,23 +78,52 @@ final class RunningNode implements Membership.Host {
                 procedureNames,
                 runtime.getNowNanos());
         int incarnation = nodeRecord.getIncarnation();
-        Messenger messenger = new Messenger(runtime, topology, this::createFrame, batches::getSyncedVoteSequence);
-        FailureDetector detector = new FailureDetector(
+        messenger = new Messenger(runtime, topology, this::createFrame, batches::getSyncedVoteSequence);
+        detector = new FailureDetector(
                 runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
-        ReplicaCache replicas = new ReplicaCache(runtime, topology, batches, recovered);
+        replicas = new ReplicaCache(runtime, topology, batches, recovered);
         ShardTerms terms = new ShardTerms(topology, batches, recovered.terms());
         ReplicaLog replicaLog = new ReplicaLog(runtime, topology, batches, replicas, recovered);
-        context = new NodeContext(
-                runtime, topology, detector, messenger, batches, replicas, replicaLog, terms, incarnation);
+        localVoter = new LocalVoter(topology, terms, incarnation);
+        GroupMessenger groupMessenger = new GroupMessenger(localVoter, messenger);
         clocks = new ClusterClocks(runtime, topology, messenger, incarnation);
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
         // The first incarnation of a member has granted nothing, unless its disk has lost an earlier one.
         boolean isFirstRun = incarnation == 1 && !nodeRecord.hasResyncBaseline();
         roles = new Roles(
-                context, clocks, recovered, peerRecords, isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(), evaluator);
+                runtime,
+                topology,
+                localVoter,
+                detector,
+                messenger,
+                groupMessenger,
+                batches,
+                replicas,
+                replicaLog,
+                terms,
+                clocks,
+                recovered,
+                peerRecords,
+                isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(),
+                evaluator);
         runId = nodeRecord.getRunsList().getLast().getRunId();
-        membership = new Membership(context, clocks, this, roles.changeLog, recovered, nodeRecord.getMaxLeaseNanos());
-        rollbackGuard = new RollbackGuard(context, nodeRecord, peerRecords, membership::handleRestart);
+        membership = new Membership(
+                runtime,
+                topology,
+                localVoter,
+                detector,
+                messenger,
+                batches,
+                replicas,
+                replicaLog,
+                terms,
+                clocks,
+                this,
+                roles.changeLog,
+                recovered,
+                nodeRecord.getMaxLeaseNanos());
+        rollbackGuard = new RollbackGuard(
+                runtime, topology, messenger, batches, nodeRecord, peerRecords, membership::handleRestart);
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         if (nodeRecord.hasResyncBaseline()) {
@@ -101,11 +138,23 @@ final class RunningNode implements Membership.Host {
         }
     }
 
+    void storeAllReplicas(Runnable onStored) {
+        replicas.storeAllReplicas(onStored);
+    }
+
+    Inspector createInspector() {
+        return new Inspector(runtime, topology, localVoter, batches, replicas, roles);
+    }
+
+    GroupListing createGroupListing() {
+        return new GroupListing(runtime, topology, replicas);
+    }
+
     private void runTick() {
         if (topology.isDiskVerified()) {
             roles.runTick();
         } else {
-            context.detector().runTick();
+            detector.runTick();
             roles.changeLog.settleAccepts();
         }
         membership.runTick();
@@ -138,24 +187,22 @@ final class RunningNode implements Membership.Host {
             return;
         }
         resync = null;
-        context.batches()
-                .runAfterSync(() -> context.runtime().timers().scheduleAfter(0, () -> {
-                    topology.setDiskVerified(true);
-                    membership.startVoting();
-                    startProofOnceListed(context.batches().getSyncedSequence());
-                    runTick();
-                }));
+        batches.runAfterSync(() -> runtime.timers().scheduleAfter(0, () -> {
+            topology.setDiskVerified(true);
+            membership.startVoting();
+            startProofOnceListed(batches.getSyncedSequence());
+            runTick();
+        }));
     }
 
     /** A restart loses the change lists of copied groups until they are stored, and must then repeat the resync. */
     private void startProofOnceListed(long listedSequence) {
         if (roles.changeLog.isSettledThrough(listedSequence)) {
             peerRecords.deleteResyncBaseline();
-            context.batches().runAfterSync(() -> context.batches().startDiskProof(runId));
+            batches.runAfterSync(() -> batches.startDiskProof(runId));
         } else {
-            context.runtime()
-                    .timers()
-                    .scheduleAfter(context.getIntervals().getTickNanos(), () -> startProofOnceListed(listedSequence));
+            runtime.timers()
+                    .scheduleAfter(runtime.intervals().getTickNanos(), () -> startProofOnceListed(listedSequence));
         }
     }
 
@@ -178,13 +225,13 @@ final class RunningNode implements Membership.Host {
 
     /** See {@link Node#resignLeadership}. */
     void resignLeadership(Runnable onFinished) {
-        context.detector().startResignation();
-        awaitLeaseEnd(context.getNowNanos() + context.getIntervals().leaseNanos(), onFinished);
+        detector.startResignation();
+        awaitLeaseEnd(runtime.getNowNanos() + runtime.intervals().leaseNanos(), onFinished);
     }
 
     private void awaitLeaseEnd(long leaseEndNanos, Runnable onFinished) {
-        context.runtime().timers().scheduleAfter(context.getIntervals().getLingerNanos(), () -> {
-            if (context.getNowNanos() < leaseEndNanos && context.detector().hasMajorityOfPeers()) {
+        runtime.timers().scheduleAfter(runtime.intervals().getLingerNanos(), () -> {
+            if (runtime.getNowNanos() < leaseEndNanos && detector.hasMajorityOfPeers()) {
                 awaitLeaseEnd(leaseEndNanos, onFinished);
             } else {
                 onFinished.run();
@@ -197,10 +244,10 @@ final class RunningNode implements Membership.Host {
                 .setFormatVersion(Network.PROTOCOL_VERSION)
                 .setClusterId(getShardMap().getClusterId())
                 .setSenderMemberId(topology.getMemberId())
-                .setSenderIncarnation(context.incarnation())
+                .setSenderIncarnation(localVoter.incarnation())
                 .setSenderRunId(runId)
-                .setSenderAddress(context.runtime().settings().address())
-                .setSyncedSequence(context.batches().getSyncedVoteSequence())
+                .setSenderAddress(runtime.settings().address())
+                .setSyncedSequence(batches.getSyncedVoteSequence())
                 .setShardMapVersion(getShardMap().getVersion());
     }
 
@@ -209,14 +256,14 @@ final class RunningNode implements Membership.Host {
             return;
         }
         if (frame.getRoute() == Route.TO_RELAY) {
-            context.messenger().relayFrame(frame);
+            messenger.relayFrame(frame);
             return;
         }
         if (frame.getShardMap().getVersion() > getShardMap().getVersion()) {
             adoptShardMap(frame.getShardMap());
         }
         if (frame.getShardMapVersion() != getShardMap().getVersion()) {
-            context.messenger().exchangeShardMaps(frame);
+            messenger.exchangeShardMaps(frame);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             if (message.hasHandshake()) {
@@ -235,7 +282,7 @@ final class RunningNode implements Membership.Host {
             return;
         }
         if (peer != null) {
-            context.detector().recordFrame(peer);
+            detector.recordFrame(peer);
         }
         clocks.recordFrame(frame);
         for (FieldReader input = new FieldReader(frame.getReplicaMessages()); input.hasNext(); ) {
@@ -264,7 +311,6 @@ final class RunningNode implements Membership.Host {
     }
 
     private void receiveGroupMessage(int site, int memberId, long shardMapVersion, ReplicaMessage message) {
-        ReplicaCache replicas = context.replicas();
         Replica cached = replicas.findReplica(message.groupId());
         if (cached != null) {
             handleIfFromVoter(cached, site, memberId, shardMapVersion, message);
@@ -282,7 +328,7 @@ final class RunningNode implements Membership.Host {
     /** Handles {@code message} if both ends vote in the group's shard, in the same epoch. */
     private void handleIfFromVoter(
             Replica replica, int site, int memberId, long shardMapVersion, ReplicaMessage message) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (voters != null
                 && shardMapVersion >= voters.getEpoch()
                 && voters.getMemberId(site) == memberId
@@ -300,8 +346,8 @@ final class RunningNode implements Membership.Host {
             membership.handleMessage(sender, message.getMembership());
         } else if (peer != null) {
             switch (message.getKindCase()) {
-                case HEARTBEAT -> context.detector().handleHeartbeat(peer, message.getHeartbeat(), frame);
-                case HEARTBEAT_REPLY -> context.detector().handleHeartbeatReply(peer, message.getHeartbeatReply());
+                case HEARTBEAT -> detector.handleHeartbeat(peer, message.getHeartbeat(), frame);
+                case HEARTBEAT_REPLY -> detector.handleHeartbeatReply(peer, message.getHeartbeatReply());
                 case LEASE_REQUEST ->
                     roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
                 case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply(), frame);
@@ -319,15 +365,15 @@ final class RunningNode implements Membership.Host {
     public void adoptShardMap(ShardMap shardMap) {
         String loss = Runs.findLossInMap(nodeRecord, getShardMap(), shardMap, membership.getCopiedJoinEpochs());
         if (loss != null) {
-            context.runtime().environment().dataLossHandler().accept(loss);
+            runtime.environment().dataLossHandler().accept(loss);
             return;
         }
         runLocalWork();
-        context.messenger().flushFrames(Long.MAX_VALUE);
+        messenger.flushFrames(Long.MAX_VALUE);
         ShardMap previous = getShardMap();
         List<Peer> previousPeers = List.copyOf(topology.getPeers());
-        topology.adoptShardMap(shardMap, context.getNowNanos());
-        context.batches().saveShardMap(shardMap);
+        topology.adoptShardMap(shardMap, runtime.getNowNanos());
+        batches.saveShardMap(shardMap);
         roles.grantor.handleNewMap(previous);
         clocks.removeFormerMembers();
         membership.handleNewMap(previousPeers);
@@ -338,15 +384,13 @@ final class RunningNode implements Membership.Host {
         finishResyncIfComplete();
         runLocalWork();
         submitBatchIfDue();
-        return Math.min(
-                context.messenger().flushFrames(context.getNowNanos()),
-                context.batches().getDueNanos());
+        return Math.min(messenger.flushFrames(runtime.getNowNanos()), batches.getDueNanos());
     }
 
     /** Delivers this node's messages to itself, and lets the roles act on changed replicas, until neither is left. */
     private void runLocalWork() {
         while (true) {
-            ReplicaMessage message = context.messenger().pollLocalMessage();
+            ReplicaMessage message = messenger.pollLocalMessage();
             if (message != null) {
                 receiveGroupMessage(
                         topology.getSite(),
@@ -355,7 +399,7 @@ final class RunningNode implements Membership.Host {
                         message);
                 continue;
             }
-            Replica replica = context.replicas().pollChangedReplica();
+            Replica replica = replicas.pollChangedReplica();
             if (replica == null) {
                 return;
             }
@@ -365,12 +409,12 @@ final class RunningNode implements Membership.Host {
     }
 
     private void submitBatchIfFull() {
-        if (context.batches().isOpenBatchFull()) {
+        if (batches.isOpenBatchFull()) {
             submitBatchIfDue();
         }
     }
 
     private void submitBatchIfDue() {
-        context.replicas().finishBatch(roles.changeLog.getNeededSequence());
+        replicas.finishBatch(roles.changeLog.getNeededSequence());
     }
 }

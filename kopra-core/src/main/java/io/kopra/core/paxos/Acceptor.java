@@ -1,5 +1,6 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
@@ -17,9 +18,14 @@ import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Committed;
@@ -30,15 +36,37 @@ import org.jspecify.annotations.Nullable;
 
 /** The voter's side of the protocol: promises, accepts and commit notices. Every vote is sent after its sync. */
 public final class Acceptor {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final Messenger messenger;
+    private final GroupMessenger groupMessenger;
+    private final BatchWriter batches;
+    private final ReplicaLog replicaLog;
+    private final ShardTerms terms;
     private final ChangeLog changeLog;
     private final LeaseGrantor grantor;
     private final Retention retention;
     private final Learner learner;
 
     public Acceptor(
-            NodeContext context, ChangeLog changeLog, LeaseGrantor grantor, Retention retention, Learner learner) {
-        this.context = context;
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            Messenger messenger,
+            GroupMessenger groupMessenger,
+            BatchWriter batches,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
+            ChangeLog changeLog,
+            LeaseGrantor grantor,
+            Retention retention,
+            Learner learner) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.messenger = messenger;
+        this.groupMessenger = groupMessenger;
+        this.batches = batches;
+        this.replicaLog = replicaLog;
+        this.terms = terms;
         this.changeLog = changeLog;
         this.grantor = grantor;
         this.retention = retention;
@@ -50,8 +78,8 @@ public final class Acceptor {
         if (rejectIfSuperseded(replica, ballot)) {
             return;
         }
-        context.replicaLog().logPromiseIfHigher(replica, ballot);
-        if (replica.getCommitPosition() > prepare.getCommitPosition() && ballot.getSite() != context.getSite()) {
+        replicaLog.logPromiseIfHigher(replica, ballot);
+        if (replica.getCommitPosition() > prepare.getCommitPosition() && ballot.getSite() != localVoter.getSite()) {
             learner.sendCommittedEntries(replica, ballot.getSite(), prepare.getCommitPosition(), false, _ -> {});
         }
         Promise.Builder promise = Promise.newBuilder()
@@ -59,14 +87,13 @@ public final class Acceptor {
                 .setAcceptedBallot(replica.getAcceptedBallot())
                 .setCommitPosition(replica.getCommitPosition())
                 .addAllTail(replica.copyEntriesFrom(replica.getCommitPosition() + 1));
-        GroupMessage message =
-                context.createMessage(replica).setPromise(promise).build();
-        context.batches().runAfterSync(() -> context.sendMessage(replica, ballot.getSite(), message));
+        GroupMessage message = replica.createMessage().setPromise(promise).build();
+        batches.runAfterSync(() -> groupMessenger.sendMessage(replica, ballot.getSite(), message));
     }
 
     public void handleAccept(Replica replica, Accept accept) {
         Ballot ballot = accept.ballot();
-        if (rejectIfSuperseded(replica, ballot) || context.batches().isBacklogged()) {
+        if (rejectIfSuperseded(replica, ballot) || batches.isBacklogged()) {
             return;
         }
         skipStableEntries(replica, accept);
@@ -79,7 +106,7 @@ public final class Acceptor {
             return;
         }
         long nextPosition = (isSameBallot ? replica.getLastPosition() : replica.getCommitPosition()) + 1;
-        boolean lacksSpace = context.isDiskFull() && !accept.usesDiskReserve();
+        boolean lacksSpace = runtime.isDiskFull() && !accept.usesDiskReserve();
         if (accept.firstPosition() > nextPosition || lacksSpace) {
             markMissedEntries(replica, accept);
             if (!lacksSpace && (isVoteNeeded(replica, accept) || learner.tryAdmitOptionalFetch(replica))) {
@@ -104,7 +131,7 @@ public final class Acceptor {
 
     /** Returns whether the others are too few for a majority, or the leader repeats its request for a vote. */
     private boolean isVoteNeeded(Replica replica, Accept accept) {
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         return accept.entries().size() == 0 || SiteSets.countSites(voters.getLiveSites()) <= voters.getMajority();
     }
 
@@ -113,15 +140,12 @@ public final class Acceptor {
         long position = accept.firstPosition() - 1;
         GroupState stableState = accept.stableState();
         if (stableState != null && !replica.hasRows() && position > replica.getLastPosition()) {
-            context.countEvent(EventCounts.Event.SKIPS);
-            context.replicaLog()
-                    .logRecord(
-                            replica,
-                            GroupRecord.newBuilder()
-                                    .setPromisedBallot(accept.ballot())
-                                    .setSkip(Skip.newBuilder()
-                                            .setPosition(position)
-                                            .setState(stableState)));
+            runtime.countEvent(EventCounts.Event.SKIPS);
+            replicaLog.logRecord(
+                    replica,
+                    GroupRecord.newBuilder()
+                            .setPromisedBallot(accept.ballot())
+                            .setSkip(Skip.newBuilder().setPosition(position).setState(stableState)));
         }
     }
 
@@ -131,10 +155,10 @@ public final class Acceptor {
      */
     void acceptEntries(
             Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, RecipientSites recipients) {
-        context.replicaLog().logAccept(replica, ballot, firstPosition, entries);
+        replicaLog.logAccept(replica, ballot, firstPosition, entries);
         Mark logEnd = replica.getLogEnd();
         boolean hasEntries = !entries.isEmpty();
-        context.batches().runAfterSync(() -> {
+        batches.runAfterSync(() -> {
             changeLog.addAccept(replica, logEnd, hasEntries, recipients);
             sendAccepted(replica, logEnd, recipients);
         });
@@ -143,10 +167,10 @@ public final class Acceptor {
     private void markMissedEntries(Replica replica, Accept accept) {
         Mark missed = Ballots.createMark(
                 accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
-        context.replicaLog().logMarkIfBehind(replica, missed);
-        if (SiteSets.contains(accept.readerSites() | accept.successorSites(), context.getSite())) {
+        replicaLog.logMarkIfBehind(replica, missed);
+        if (SiteSets.contains(accept.readerSites() | accept.successorSites(), localVoter.getSite())) {
             replica.addPin();
-            context.batches().runAfterSync(() -> {
+            batches.runAfterSync(() -> {
                 replica.removePin();
                 sendAccepted(replica, missed, null);
             });
@@ -155,7 +179,7 @@ public final class Acceptor {
 
     /** Sends a vote, or the receipt for a mark if {@code recipients} is null. */
     private void sendAccepted(Replica replica, Mark logEnd, @Nullable RecipientSites recipients) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (voters == null) {
             return;
         }
@@ -177,7 +201,7 @@ public final class Acceptor {
                 substituteSites,
                 grantLeftMicros);
         activity.hasServedRead = false;
-        context.messenger().sendToSites(voters, SiteSets.of(leaderSite), Lane.LIVE, accepted);
+        messenger.sendToSites(voters, SiteSets.of(leaderSite), Lane.LIVE, accepted);
     }
 
     public void handleCommitted(Replica replica, Committed committed) {
@@ -202,14 +226,14 @@ public final class Acceptor {
     private boolean rejectIfSuperseded(Replica replica, Ballot ballot) {
         boolean isSuperseded = Ballots.isHigher(replica.getPromisedBallot(), ballot);
         if (isSuperseded) {
-            context.sendMessage(
+            groupMessenger.sendMessage(
                     replica,
                     ballot.getSite(),
-                    context.createMessage(replica)
+                    replica.createMessage()
                             .setRejected(replica.getPromisedBallot())
                             .build());
         }
         // The owner of a fenced ballot learns of the term from its next lease request or reply.
-        return isSuperseded || context.terms().isFenced(replica.getShard(), ballot);
+        return isSuperseded || terms.isFenced(replica.getShard(), ballot);
     }
 }

@@ -1,8 +1,8 @@
 package io.kopra.core.paxos;
 
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.NodeRuntime;
 
 /**
  * Ends a contest between candidates. Nodes with different views may each choose themselves, and displace each other
@@ -14,10 +14,10 @@ final class ElectionBackoff {
 
     private static final int MAX_DOUBLING_COUNT = 4;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
 
-    ElectionBackoff(NodeContext context) {
-        this.context = context;
+    ElectionBackoff(NodeRuntime runtime) {
+        this.runtime = runtime;
     }
 
     void recordElection(Replica replica) {
@@ -27,16 +27,16 @@ final class ElectionBackoff {
             activity.electionCount = 0;
         }
         int doublingCount = Math.min(++activity.electionCount - UNDELAYED_ELECTION_COUNT, MAX_DOUBLING_COUNT);
-        activity.backoffEndNanos = context.getNowNanos();
+        activity.backoffEndNanos = runtime.getNowNanos();
         if (doublingCount >= 0) {
-            long maxDelayNanos = context.getIntervals().getTickNanos() << doublingCount;
-            activity.backoffEndNanos += context.runtime().environment().random().nextLong(maxDelayNanos);
+            long maxDelayNanos = runtime.intervals().getTickNanos() << doublingCount;
+            activity.backoffEndNanos += runtime.environment().random().nextLong(maxDelayNanos);
         }
     }
 
     boolean isWaiting(Replica replica) {
         Activity activity = replica.getActivity();
         return activity.electionCommitPosition == replica.getCommitPosition()
-                && context.getNowNanos() < activity.backoffEndNanos;
+                && runtime.getNowNanos() < activity.backoffEndNanos;
     }
 }

@@ -1,5 +1,7 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.environment.Lane;
@@ -11,9 +13,13 @@ import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,39 +41,60 @@ public final class Elections {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final Messenger messenger;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
+    private final ShardTerms terms;
     private final Replicator replicator;
     private final LeaseHolder leases;
     private final ElectionBackoff backoff;
     private final ActiveGroups<Election> elections = new ActiveGroups<>();
 
-    public Elections(NodeContext context, Replicator replicator, LeaseHolder leases) {
-        this.context = context;
+    public Elections(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            Messenger messenger,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
+            Replicator replicator,
+            LeaseHolder leases) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.messenger = messenger;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
+        this.terms = terms;
         this.replicator = replicator;
         this.leases = leases;
-        backoff = new ElectionBackoff(context);
+        backoff = new ElectionBackoff(runtime);
     }
 
     /** Tries to become the group's leader, unless this node is it or is already trying. The replica must have rows. */
     public void startElection(Replica replica, boolean expectsWrite) {
-        if (context.isLeading(replica) || isPending(replica)) {
+        if (localVoter.isLeading(replica) || isPending(replica)) {
             return;
         }
         backoff.recordElection(replica);
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         Ballot resumingBallot = findResumingBallot(replica, voters);
         if (resumingBallot != null) {
-            context.countEvent(EventCounts.Event.RESUMED_ROUNDS);
-            context.replicaLog().logPromiseIfHigher(replica, resumingBallot);
+            runtime.countEvent(EventCounts.Event.RESUMED_ROUNDS);
+            replicaLog.logPromiseIfHigher(replica, resumingBallot);
             replicator.startLeading(replica, voters, List.of(), expectsWrite);
             return;
         }
-        int site = context.getSite();
-        int term = Ballots.computeSiteTerm(site, site, context.terms().getTerm(replica.getShard(), site));
-        Ballot ballot = context.createBallot(replica.getPromisedBallot().getRound() + 1, term);
+        int site = topology.getSite();
+        int term = Ballots.computeSiteTerm(site, site, terms.getTerm(replica.getShard(), site));
+        Ballot ballot = localVoter.createBallot(replica.getPromisedBallot().getRound() + 1, term);
         Election election = new Election(ballot, voters.getEpoch(), expectsWrite);
-        context.countEvent(EventCounts.Event.ELECTIONS);
-        context.replicaLog().logPromiseIfHigher(replica, ballot);
+        runtime.countEvent(EventCounts.Event.ELECTIONS);
+        replicaLog.logPromiseIfHigher(replica, ballot);
         elections.putState(replica, election);
         sendPrepare(replica, election);
     }
@@ -81,15 +108,15 @@ public final class Elections {
     private @Nullable Ballot findResumingBallot(Replica replica, VoterSet voters) {
         Ballot accepted = replica.getAcceptedBallot();
         int originSite = Ballots.getOriginSite(accepted);
-        int term = context.terms().getTerm(replica.getShard(), originSite);
+        int term = terms.getTerm(replica.getShard(), originSite);
         if (replica.hasTail()
                 || replica.getMark() != null
                 || accepted.getRound() == 0
-                || context.terms().getHolderSite(replica.getShard(), originSite) != context.getSite()
-                || (term == 0 && accepted.getMemberId() != context.topology().getMemberId())) {
+                || terms.getHolderSite(replica.getShard(), originSite) != topology.getSite()
+                || (term == 0 && accepted.getMemberId() != topology.getMemberId())) {
             return null;
         }
-        Ballot ballot = context.createBallot(accepted.getRound(), term);
+        Ballot ballot = localVoter.createBallot(accepted.getRound(), term);
         return Ballots.isHigher(ballot, replica.getPromisedBallot())
                         && leases.hasFencingMajorityGrant(voters, replica, ballot)
                 ? ballot
@@ -98,7 +125,7 @@ public final class Elections {
 
     /** Returns whether this node is in an election, or waits before it may start another. */
     public boolean isPending(Replica replica) {
-        return isRunning(replica) || (!context.isLeading(replica) && backoff.isWaiting(replica));
+        return isRunning(replica) || (!localVoter.isLeading(replica) && backoff.isWaiting(replica));
     }
 
     public boolean isRunning(Replica replica) {
@@ -111,12 +138,12 @@ public final class Elections {
         if (election == null) {
             return null;
         }
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (voters == null
                 || voters.getEpoch() != election.epoch
                 || !voters.hasLiveMajority()
                 || !replica.hasRows()
-                || context.terms().isFenced(replica.getShard(), election.ballot)
+                || terms.isFenced(replica.getShard(), election.ballot)
                 || !Ballots.isSame(election.ballot, replica.getPromisedBallot())) {
             finishElection(replica);
             return null;
@@ -126,23 +153,22 @@ public final class Elections {
 
     private void finishElection(Replica replica) {
         elections.removeState(replica);
-        context.replicas().markChanged(replica);
+        replicas.markChanged(replica);
     }
 
     private void sendPrepare(Replica replica, Election election) {
-        election.sentNanos = context.getNowNanos();
+        election.sentNanos = runtime.getNowNanos();
         int sites = SiteSets.ALL;
         for (int site : election.promisesBySite.keySet()) {
             sites = SiteSets.remove(sites, site);
         }
         Prepare.Builder prepare =
                 Prepare.newBuilder().setBallot(election.ballot).setCommitPosition(replica.getCommitPosition());
-        context.messenger()
-                .sendToSites(
-                        context.getVoters(replica),
-                        sites,
-                        Lane.LIVE,
-                        context.createMessage(replica).setPrepare(prepare).build());
+        messenger.sendToSites(
+                localVoter.getVoters(replica),
+                sites,
+                Lane.LIVE,
+                replica.createMessage().setPrepare(prepare).build());
     }
 
     public void handlePromise(Replica replica, int site, Promise promise) {
@@ -159,7 +185,7 @@ public final class Elections {
         if (election == null) {
             return;
         }
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         Mark highestEnd = replica.getLogEnd();
         Promise highest = null;
         int usableCount = 0;
@@ -180,7 +206,7 @@ public final class Elections {
         List<Entry> adoptedTail = highest == null
                 ? replica.copyEntriesFrom(replica.getCommitPosition() + 1)
                 : extractTail(replica, highest);
-        context.runtime().events().countEvents(EventCounts.Event.ADOPTED_ENTRIES, adoptedTail.size());
+        runtime.events().countEvents(EventCounts.Event.ADOPTED_ENTRIES, adoptedTail.size());
         replicator.startLeading(replica, voters, adoptedTail, election.expectsWrite);
         finishElection(replica);
     }
@@ -195,8 +221,8 @@ public final class Elections {
     public void retryElections() {
         elections.visitStates((replica, election) -> {
             if (!isRunning(replica)
-                    || context.getNowNanos() - election.sentNanos
-                            < context.getIntervals().getRetryNanos()) {
+                    || runtime.getNowNanos() - election.sentNanos
+                            < runtime.intervals().getRetryNanos()) {
                 return;
             }
             // A repeated Prepare also makes a voter that is ahead send its committed entries again.

@@ -1,5 +1,7 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.model.Ballots;
@@ -7,18 +9,26 @@ import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ShardTerms;
+import io.kopra.core.runtime.NodeRuntime;
 
 /** Chooses the site that should lead a group. Nodes with the same view choose the same site, so they do not compete. */
 public final class LeaderChoice {
     public static final int NO_SITE = -1;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final FailureDetector detector;
+    private final ShardTerms terms;
     private final LeaseHolder leases;
 
-    public LeaderChoice(NodeContext context, LeaseHolder leases) {
-        this.context = context;
+    public LeaderChoice(
+            NodeRuntime runtime, Topology topology, FailureDetector detector, ShardTerms terms, LeaseHolder leases) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.detector = detector;
+        this.terms = terms;
         this.leases = leases;
     }
 
@@ -26,14 +36,14 @@ public final class LeaderChoice {
     public boolean canTakeBack(Replica replica, VoterSet voters) {
         Placement placement = replica.getLatestPlacement();
         return Placements.isAssigned(placement)
-                && placement.getHomeSite() == context.getSite()
-                && Placements.isRowSite(getLeadingPlacement(replica), context.getSite())
+                && placement.getHomeSite() == topology.getSite()
+                && Placements.isRowSite(getLeadingPlacement(replica), topology.getSite())
                 && replica.hasRows()
                 && (replica.getMark() == null || canCatchUpInElection(replica))
-                && !context.isDiskFull()
+                && !runtime.isDiskFull()
                 && !voters.mayLackProcedures()
-                && context.detector().isStable()
-                && context.terms().getHolderSite(replica.getShard(), context.getSite()) == context.getSite()
+                && detector.isStable()
+                && terms.getHolderSite(replica.getShard(), topology.getSite()) == topology.getSite()
                 && leases.hasMajorityGrant(voters);
     }
 
@@ -42,8 +52,8 @@ public final class LeaderChoice {
      * other full sites in order of distance; otherwise any live site, since a demoted one may still have rows.
      */
     public int chooseLeaderSite(Replica replica, VoterSet voters, int declinedSites) {
-        int ownSite = context.getSite();
-        int liveSites = voters.getLiveSites() & context.topology().getStorageSites() & ~declinedSites;
+        int ownSite = topology.getSite();
+        int liveSites = voters.getLiveSites() & topology.getStorageSites() & ~declinedSites;
         if (!replica.hasRows()) {
             liveSites = SiteSets.remove(liveSites, ownSite);
         }
@@ -51,8 +61,8 @@ public final class LeaderChoice {
         boolean isAssigned = Placements.isAssigned(placement);
         int candidates = preferSites(liveSites, isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL);
         candidates = preferSites(candidates, ~voters.getSitesLackingProcedures());
-        candidates = preferSites(candidates, voters.getWritableSites(context.isDiskFull()));
-        if (!context.detector().isHealthy()) {
+        candidates = preferSites(candidates, voters.getWritableSites(runtime.isDiskFull()));
+        if (!detector.isHealthy()) {
             candidates = preferSites(candidates, ~SiteSets.of(ownSite));
         }
         int ballotSite = findBallotSite(replica);
@@ -74,9 +84,11 @@ public final class LeaderChoice {
      */
     public int chooseRepairSite(Replica replica, VoterSet voters, int declinedSites) {
         Ballot promised = replica.getPromisedBallot();
-        int otherSites = SiteSets.remove(voters.getLiveSites(), context.getSite()) & ~declinedSites;
+        int otherSites = SiteSets.remove(voters.getLiveSites(), topology.getSite()) & ~declinedSites;
         int site = chooseLeaderSite(replica, voters, declinedSites);
-        return site != context.getSite() && promised.getRound() > 0 && SiteSets.contains(otherSites, promised.getSite())
+        return site != topology.getSite()
+                        && promised.getRound() > 0
+                        && SiteSets.contains(otherSites, promised.getSite())
                 ? promised.getSite()
                 : site;
     }
@@ -84,7 +96,7 @@ public final class LeaderChoice {
     /** Returns the owner of the highest known ballot, or the holder of a term that has fenced it, unless that is behind. */
     private int findBallotSite(Replica replica) {
         int holderSite = findFencingSite(replica);
-        return holderSite == NO_SITE || (holderSite == context.getSite() && replica.getMark() != null)
+        return holderSite == NO_SITE || (holderSite == topology.getSite() && replica.getMark() != null)
                 ? replica.getPromisedBallot().getSite()
                 : holderSite;
     }
@@ -92,14 +104,14 @@ public final class LeaderChoice {
     /** Returns the holder of the term that has fenced the replica's highest known ballot, or {@link #NO_SITE}. */
     private int findFencingSite(Replica replica) {
         Ballot promised = replica.getPromisedBallot();
-        return context.terms().isFenced(replica.getShard(), promised)
-                ? context.terms().getHolderSite(replica.getShard(), Ballots.getOriginSite(promised))
+        return terms.isFenced(replica.getShard(), promised)
+                ? terms.getHolderSite(replica.getShard(), Ballots.getOriginSite(promised))
                 : NO_SITE;
     }
 
     /** After a hand-back, any leader of a marked group needs an election, whose replies carry a few entries along. */
     private boolean canCatchUpInElection(Replica replica) {
-        return findFencingSite(replica) == context.getSite()
+        return findFencingSite(replica) == topology.getSite()
                 && replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition()
                         <= Placements.MAX_LISTED_ENTRIES;
     }

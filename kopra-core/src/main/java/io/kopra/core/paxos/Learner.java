@@ -8,10 +8,13 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Learn;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCodec;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -26,14 +29,26 @@ public final class Learner {
     /** So few missed entries cost little more than the write that needs them, and are not paced. */
     static final int MAX_UNPACED_ENTRIES = 16;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final GroupMessenger groupMessenger;
+    private final BatchWriter batches;
+    private final ReplicaLog replicaLog;
     private final Retention retention;
     private final LongPredicate pacer;
 
     /** {@code pacer} decides whether a fetch of so many entries may start, if no request depends on it. */
-    public Learner(NodeContext context, Retention retention, LongPredicate pacer) {
+    public Learner(
+            NodeRuntime runtime,
+            GroupMessenger groupMessenger,
+            BatchWriter batches,
+            ReplicaLog replicaLog,
+            Retention retention,
+            LongPredicate pacer) {
         this.pacer = pacer;
-        this.context = context;
+        this.runtime = runtime;
+        this.groupMessenger = groupMessenger;
+        this.batches = batches;
+        this.replicaLog = replicaLog;
         this.retention = retention;
     }
 
@@ -50,18 +65,18 @@ public final class Learner {
      */
     public boolean tryAdmitOptionalFetch(Replica replica) {
         long entryCount = replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition();
-        return context.getNowNanos() >= replica.getActivity().nextFetchNanos
+        return runtime.getNowNanos() >= replica.getActivity().nextFetchNanos
                 && (entryCount <= MAX_UNPACED_ENTRIES || pacer.test(entryCount));
     }
 
     /** Returns whether a request for the group may be sent now, and if so holds back others for the retry time. */
     public boolean tryStartFetch(Replica replica) {
         Activity activity = replica.getActivity();
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         if (nowNanos < activity.nextFetchNanos) {
             return false;
         }
-        activity.nextFetchNanos = nowNanos + context.getIntervals().getRetryNanos();
+        activity.nextFetchNanos = nowNanos + runtime.intervals().getRetryNanos();
         return true;
     }
 
@@ -70,12 +85,12 @@ public final class Learner {
         fetch.setCommitPosition(replica.getCommitPosition())
                 .setLogEnd(replica.getLogEnd())
                 .setPromisedBallot(replica.getPromisedBallot());
-        context.countEvent(EventCounts.Event.FETCHES);
-        context.sendMessage(
+        runtime.countEvent(EventCounts.Event.FETCHES);
+        groupMessenger.sendMessage(
                 replica,
                 site,
                 fetch.getIsBackground(),
-                context.createMessage(replica).setFetch(fetch).build());
+                replica.createMessage().setFetch(fetch).build());
     }
 
     /**
@@ -94,14 +109,12 @@ public final class Learner {
         ByteString groupKey = replica.getGroupKey();
         int maxBytes = getTargetBytes(learn);
         replica.addPin();
-        context.runtime()
-                .queryStore(
-                        snapshot -> ReplicaCodec.loadEntries(
-                                snapshot, groupKey, firstPosition, lastStoredPosition, maxBytes),
-                        entries -> {
-                            replica.removePin();
-                            finishLearn(replica, site, learn.addAllEntries(entries), onComplete);
-                        });
+        runtime.queryStore(
+                snapshot -> ReplicaCodec.loadEntries(snapshot, groupKey, firstPosition, lastStoredPosition, maxBytes),
+                entries -> {
+                    replica.removePin();
+                    finishLearn(replica, site, learn.addAllEntries(entries), onComplete);
+                });
     }
 
     private void finishLearn(Replica replica, int site, Learn.Builder learn, Consumer<Lane> onComplete) {
@@ -125,11 +138,11 @@ public final class Learner {
         if (learn.getFirstPosition() > 1) {
             learn.setState(replica.getState());
         }
-        Lane lane = context.sendMessage(
+        Lane lane = groupMessenger.sendMessage(
                 replica,
                 site,
                 learn.getIsBackground(),
-                context.createMessage(replica).setLearn(learn).build());
+                replica.createMessage().setLearn(learn).build());
         if (nextPosition > replica.getCommitPosition()) {
             onComplete.accept(lane);
         }
@@ -142,8 +155,7 @@ public final class Learner {
     public void handleLearn(Replica replica, int site, Learn learn) {
         long commitPosition = replica.getCommitPosition();
         long lastSkipped = learn.getFirstPosition() - 1;
-        if (lastSkipped + learn.getEntriesCount() <= commitPosition
-                || context.batches().isBacklogged()) {
+        if (lastSkipped + learn.getEntriesCount() <= commitPosition || batches.isBacklogged()) {
             return;
         }
         // The reply to a request from before a restart may start after entries that this replica has since lost.
@@ -153,18 +165,18 @@ public final class Learner {
         // The sender's promise is at least the ballot that chose these entries. It deposes a leader that missed them.
         GroupRecord.Builder record = GroupRecord.newBuilder().setPromisedBallot(learn.getPromisedBallot());
         if (lastSkipped > commitPosition) {
-            context.countEvent(EventCounts.Event.SKIPS);
+            runtime.countEvent(EventCounts.Event.SKIPS);
             record.setDropsRows(replica.hasRows() && commitPosition > 0)
                     .setSkip(Skip.newBuilder().setPosition(lastSkipped).setState(learn.getState()));
         }
         int knownCount = (int) Math.max(0, commitPosition - lastSkipped);
         record.addAllLearnedEntries(learn.getEntriesList().subList(knownCount, learn.getEntriesCount()));
-        context.runtime().events().countEvents(EventCounts.Event.LEARNED_ENTRIES, record.getLearnedEntriesCount());
-        context.replicaLog().logRecord(replica, record);
+        runtime.events().countEvents(EventCounts.Event.LEARNED_ENTRIES, record.getLearnedEntriesCount());
+        replicaLog.logRecord(replica, record);
         retention.logProgress(replica, 0, learn.getStablePosition());
         if (replica.getCommitPosition() < learn.getCommitPosition()) {
             // The mark that began this repair may have been for the first of the missed entries only.
-            context.replicaLog().logMarkIfBehind(replica, learn.getLogEnd());
+            replicaLog.logMarkIfBehind(replica, learn.getLogEnd());
             sendFetch(replica, site, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
         } else {
             replica.getActivity().nextFetchNanos = 0;

@@ -3,6 +3,7 @@ package io.kopra.core.paxos;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.model.NodeSettings;
@@ -10,8 +11,8 @@ import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -22,11 +23,13 @@ public final class PlacementPolicy {
 
     private static final int READ_WINDOW_LEASES = 5;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
     private final LeaseHolder leases;
 
-    public PlacementPolicy(NodeContext context, LeaseHolder leases) {
-        this.context = context;
+    public PlacementPolicy(NodeRuntime runtime, Topology topology, LeaseHolder leases) {
+        this.runtime = runtime;
+        this.topology = topology;
         this.leases = leases;
     }
 
@@ -38,22 +41,22 @@ public final class PlacementPolicy {
         }
         Activity activity = replica.getActivity();
         if (activity.forwardedReadCounts == null || isBeforeWindow(activity.readWindowStartNanos)) {
-            activity.forwardedReadCounts = new int[context.topology().getSiteCount()];
-            activity.readWindowStartNanos = context.getNowNanos();
+            activity.forwardedReadCounts = new int[topology.getSiteCount()];
+            activity.readWindowStartNanos = runtime.getNowNanos();
         }
         return ++activity.forwardedReadCounts[site] == READER_THRESHOLD;
     }
 
     /** Notes that the reader at {@code site} has served a read. */
     public void recordLocalRead(Replica replica, int site) {
-        getLastLocalReadNanos(replica)[site] = context.getNowNanos();
+        getLastLocalReadNanos(replica)[site] = runtime.getNowNanos();
     }
 
     /** Returns the placement for the next entry of a group that this node leads. */
     public Placement choosePlacement(Replica replica, VoterSet voters) {
         Placement current = replica.getLatestPlacement();
         if (!Placements.isAssigned(current)) {
-            return createPlacement(replica, voters, context.getSite(), chooseFullSites(voters, context.getSite()));
+            return createPlacement(replica, voters, topology.getSite(), chooseFullSites(voters, topology.getSite()));
         }
         int promotedSites = choosePromotedSites(replica, voters, current);
         int readerSites = chooseReaderSites(replica, voters, current);
@@ -93,9 +96,9 @@ public final class PlacementPolicy {
     }
 
     private int findStorageSite(String name) {
-        for (int site = 0; site < context.topology().getSiteCount(); site++) {
-            if (context.topology().getSiteName(site).equals(name)) {
-                if (!SiteSets.contains(context.topology().getStorageSites(), site)) {
+        for (int site = 0; site < topology.getSiteCount(); site++) {
+            if (topology.getSiteName(site).equals(name)) {
+                if (!SiteSets.contains(topology.getStorageSites(), site)) {
                     throw new KopraException(ErrorCode.INVALID_REQUEST, "Site %s is witness-only".formatted(name));
                 }
                 return site;
@@ -117,7 +120,7 @@ public final class PlacementPolicy {
 
     /** Returns the home and its nearest sites, preferring live ones, so that a new group's entries become stable. */
     private int chooseFullSites(VoterSet voters, int homeSite) {
-        int storageSites = context.topology().getStorageSites();
+        int storageSites = topology.getStorageSites();
         int fullSites = SiteSets.of(homeSite);
         while (SiteSets.countSites(fullSites) < voters.getMajority()) {
             int candidates = storageSites & ~fullSites;
@@ -135,13 +138,13 @@ public final class PlacementPolicy {
         if ((placement.getFullSites() & ~liveSites) == 0) {
             return promotedSites != 0 && hasCaughtUp(replica, placement.getFullSites()) ? 0 : promotedSites;
         }
-        long cutoffNanos = context.getNowNanos()
-                - context.runtime().settings().timing().promotionDelay().toNanos();
+        long cutoffNanos = runtime.getNowNanos()
+                - runtime.settings().timing().promotionDelay().toNanos();
         int recentSites = voters.selectMemberSites(peer -> peer.getLastUnsuspectedNanos() > cutoffNanos);
         int rowSites = Placements.getRowSites(placement);
-        int candidates = liveSites & context.topology().getStorageSites() & ~rowSites;
+        int candidates = liveSites & topology.getStorageSites() & ~rowSites;
         if (SiteSets.countSites(rowSites & recentSites) < voters.getMajority() && candidates != 0) {
-            promotedSites |= SiteSets.of(voters.findNearestSite(context.getSite(), candidates));
+            promotedSites |= SiteSets.of(voters.findNearestSite(topology.getSite(), candidates));
         }
         return promotedSites;
     }
@@ -172,18 +175,18 @@ public final class PlacementPolicy {
     }
 
     private int chooseReaderSites(Replica replica, VoterSet voters, Placement placement) {
-        if (context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM || isContested(replica)) {
+        if (runtime.settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM || isContested(replica)) {
             return 0;
         }
         // A substitute reads under the home's role, so that the home finds the placement unchanged when it returns.
-        boolean isSubstitute = SiteSets.contains(placement.getSuccessorSites(), context.getSite())
+        boolean isSubstitute = SiteSets.contains(placement.getSuccessorSites(), topology.getSite())
                 && SiteSets.contains(placement.getReaderSites() & leases.getSubstitutedSites(), placement.getHomeSite())
                 && keepsFailedSites(replica, placement);
-        int readerSites = SiteSets.of(isSubstitute ? placement.getHomeSite() : context.getSite());
+        int readerSites = SiteSets.of(isSubstitute ? placement.getHomeSite() : topology.getSite());
         Activity activity = replica.getActivity();
         int[] readCounts = activity.forwardedReadCounts;
         if (readCounts != null || (placement.getReaderSites() & ~readerSites) != 0) {
-            int liveSites = SiteSets.remove(voters.getLiveSites(), context.getSite());
+            int liveSites = SiteSets.remove(voters.getLiveSites(), topology.getSite());
             for (int site = 0; site < voters.getSiteCount(); site++) {
                 if (SiteSets.contains(liveSites, site) && isFrequentReader(replica, placement, site)) {
                     readerSites |= SiteSets.of(site);
@@ -218,14 +221,14 @@ public final class PlacementPolicy {
     private long[] getLastLocalReadNanos(Replica replica) {
         Activity activity = replica.getActivity();
         if (activity.lastLocalReadNanos == null) {
-            activity.lastLocalReadNanos = new long[context.topology().getSiteCount()];
-            Arrays.fill(activity.lastLocalReadNanos, context.getNowNanos());
+            activity.lastLocalReadNanos = new long[topology.getSiteCount()];
+            Arrays.fill(activity.lastLocalReadNanos, runtime.getNowNanos());
         }
         return activity.lastLocalReadNanos;
     }
 
     private boolean isBeforeWindow(long timeNanos) {
-        return context.getNowNanos() - timeNanos
-                > READ_WINDOW_LEASES * context.getIntervals().leaseNanos();
+        return runtime.getNowNanos() - timeNanos
+                > READ_WINDOW_LEASES * runtime.intervals().leaseNanos();
     }
 }

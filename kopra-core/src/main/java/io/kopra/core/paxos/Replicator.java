@@ -2,6 +2,7 @@ package io.kopra.core.paxos;
 
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.RecipientSites;
@@ -15,9 +16,12 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Committed;
@@ -64,7 +68,11 @@ public final class Replicator {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final Messenger messenger;
+    private final GroupMessenger groupMessenger;
+    private final BatchWriter batches;
     private final Acceptor acceptor;
     private final Retention retention;
     private final Learner learner;
@@ -75,20 +83,29 @@ public final class Replicator {
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
     public Replicator(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            Messenger messenger,
+            GroupMessenger groupMessenger,
+            BatchWriter batches,
             Acceptor acceptor,
             Retention retention,
             Learner learner,
             LeaseGrantor grantor,
             ClusterClocks clocks) {
-        this.context = context;
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.messenger = messenger;
+        this.groupMessenger = groupMessenger;
+        this.batches = batches;
         this.acceptor = acceptor;
         this.retention = retention;
         this.learner = learner;
         this.grantor = grantor;
         this.clocks = clocks;
-        window = new WriteWindow(context.getIntervals(), context.runtime().events());
-        skipping = new WitnessSkipping(context);
+        window = new WriteWindow(runtime.intervals(), runtime.events());
+        skipping = new WitnessSkipping(runtime, topology);
     }
 
     public WriteWindow getWriteWindow() {
@@ -118,14 +135,14 @@ public final class Replicator {
                 && replica.getCommitPosition() - replica.getStablePosition() > Learner.MAX_UNPACED_ENTRIES;
         if (isIdle || replication.skippedSites != 0) {
             int skippedSites =
-                    lacksLongLog ? 0 : skipping.chooseSkippedSites(replica, context.getVoters(replica), entries);
+                    lacksLongLog ? 0 : skipping.chooseSkippedSites(replica, localVoter.getVoters(replica), entries);
             if (skippedSites == 0) {
                 includeWitnesses(replica, replication);
             }
             replication.skippedSites = skippedSites;
         }
         if (!replica.hasTail()) {
-            replication.progressNanos = context.getNowNanos();
+            replication.progressNanos = runtime.getNowNanos();
             replication.timedNanos = replication.progressNanos;
             replication.timedPosition = lacksLongLog ? 0 : firstPosition;
             replication.sampledPosition = replication.timedPosition;
@@ -147,7 +164,7 @@ public final class Replicator {
         if (replica.getStablePosition() == replica.getCommitPosition()) {
             return 0;
         }
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         return Placements.getRowSites(replica.getPlacement())
                 & voters.getLiveSites()
                 & ~grantor.findCaughtUpSites(voters);
@@ -171,15 +188,14 @@ public final class Replicator {
         replication.isHedgeScheduled = true;
         long position = replica.getLastPosition();
         int fullSites = ~replication.skippedSites;
-        context.runtime()
-                .timers()
-                .scheduleAfter(skipping.computeHedgeDelayNanos(context.getVoters(replica), fullSites), () -> {
+        runtime.timers()
+                .scheduleAfter(skipping.computeHedgeDelayNanos(localVoter.getVoters(replica), fullSites), () -> {
                     replication.isHedgeScheduled = false;
                     if (!replica.hasTail() || !replication.equals(findReplication(replica))) {
                         return;
                     }
                     if (replication.votes.getMajorityPosition() < position && replication.skippedSites != 0) {
-                        context.countEvent(EventCounts.Event.HEDGES);
+                        runtime.countEvent(EventCounts.Event.HEDGES);
                         skipping.markLate(fullSites & ~replication.votes.getAcceptedSites(position));
                         includeWitnesses(replica, replication);
                     }
@@ -203,7 +219,7 @@ public final class Replicator {
             replication.skippedSites = 0;
         }
         Accept accept = createAccept(replica, firstPosition, 0);
-        context.sendMessage(replica, site, lane == Lane.BULK || replication.lane == Lane.BULK, accept);
+        groupMessenger.sendMessage(replica, site, lane == Lane.BULK || replication.lane == Lane.BULK, accept);
     }
 
     /** Makes sure that the tail of a group that this node leads is being replicated. */
@@ -217,11 +233,11 @@ public final class Replicator {
             return replication;
         }
         long knownPosition = replica.hasTail() ? VoteTally.NO_POSITION : replica.getCommitPosition();
-        return startReplication(replica, context.getVoters(replica), knownPosition);
+        return startReplication(replica, localVoter.getVoters(replica), knownPosition);
     }
 
     private Replication startReplication(Replica replica, VoterSet voters, long knownPosition) {
-        Replication replication = new Replication(replica, voters, knownPosition, context.getNowNanos());
+        Replication replication = new Replication(replica, voters, knownPosition, runtime.getNowNanos());
         if (replica.hasTail()) {
             replication.tailBytes = countBytes(replica.copyEntriesFrom(replica.getCommitPosition() + 1));
         }
@@ -235,11 +251,11 @@ public final class Replicator {
         if (replication == null) {
             return null;
         }
-        if (!context.isLeading(replica) || !Ballots.isSame(replication.ballot, replica.getPromisedBallot())) {
+        if (!localVoter.isLeading(replica) || !Ballots.isSame(replication.ballot, replica.getPromisedBallot())) {
             replications.removeState(replica);
             return null;
         }
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         if (replication.epoch != voters.getEpoch()) {
             replication.epoch = voters.getEpoch();
             replication.votes = new VoteTally(voters.getSiteCount(), VoteTally.NO_POSITION);
@@ -269,7 +285,7 @@ public final class Replicator {
         if (Messenger.selectLane(accept.getPayloadBytes()) == Lane.BULK) {
             replication.lane = Lane.BULK;
         }
-        context.messenger().sendToSites(context.getVoters(replica), sites, replication.lane, accept);
+        messenger.sendToSites(localVoter.getVoters(replica), sites, replication.lane, accept);
     }
 
     private Accept createAccept(Replica replica, long firstPosition, int skippedSites) {
@@ -287,7 +303,7 @@ public final class Replicator {
                 recipients.readerSites(),
                 recipients.successorSites(),
                 skippedSites,
-                !context.getVoters(replica).hasWritableMajority(context.isDiskFull()),
+                !localVoter.getVoters(replica).hasWritableMajority(runtime.isDiskFull()),
                 permitsSkip ? replica.getState() : null);
     }
 
@@ -315,12 +331,13 @@ public final class Replicator {
                     && accepted.position() == replication.sampledPosition
                     && accepted.position() > 0) {
                 skipping.recordVoteDelay(
-                        context.getVoters(replica), site, context.getNowNanos() - replication.timedNanos);
+                        localVoter.getVoters(replica), site, runtime.getNowNanos() - replication.timedNanos);
             }
             if (replication.timedPosition != 0
                     && replication.votes.getMajorityPosition() >= replication.timedPosition) {
-                long roundTripNanos = context.getVoters(replica).getRoundTripMicros(context.getSite(), site) * 1000L;
-                window.recordDelay(context.getNowNanos() - replication.timedNanos - roundTripNanos);
+                long roundTripNanos =
+                        localVoter.getVoters(replica).getRoundTripMicros(localVoter.getSite(), site) * 1000L;
+                window.recordDelay(runtime.getNowNanos() - replication.timedNanos - roundTripNanos);
                 replication.timedPosition = 0;
             }
             advanceReplication(replica);
@@ -334,7 +351,7 @@ public final class Replicator {
             return false;
         }
         commitEntries(replica, replication);
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         int liveSites = voters.getLiveSites() & ~replication.skippedSites;
         long[] appliedPositions = retention.getAppliedPositions(replica, voters);
         long position = replica.getCommitPosition();
@@ -363,7 +380,7 @@ public final class Replicator {
                 if (!pollLeaseEnd(replica, replication, position + 1, placement)) {
                     break;
                 }
-                context.countEvent(EventCounts.Event.LEASE_WAITS);
+                runtime.countEvent(EventCounts.Event.LEASE_WAITS);
             }
             replication.tailBytes -= replica.getEntry(position + 1).getSerializedSize();
             otherReaders |= readerSites & getFollowerSites();
@@ -371,16 +388,16 @@ public final class Replicator {
         if (position == replica.getCommitPosition()) {
             return;
         }
-        context.runtime().events().countEvents(EventCounts.Event.COMMITS, position - replica.getCommitPosition());
+        runtime.events().countEvents(EventCounts.Event.COMMITS, position - replica.getCommitPosition());
         retention.logProgress(replica, position, 0);
-        retention.reportApplied(replica, context.getSite());
+        retention.reportApplied(replica, localVoter.getSite());
         replication.votes.discardReportsThrough(position);
-        replication.progressNanos = context.getNowNanos();
+        replication.progressNanos = runtime.getNowNanos();
         // Reads at a reader wait for this notice. Witnesses take it from the Settled message instead.
         Committed notice = new Committed(replica.getGroupId(), replication.ballot, position);
         int rowSites = Placements.getRowSites(replica.getPlacement());
-        context.messenger().sendToSites(context.getVoters(replica), otherReaders, Lane.LIVE, notice);
-        context.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
+        messenger.sendToSites(localVoter.getVoters(replica), otherReaders, Lane.LIVE, notice);
+        groupMessenger.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
     }
 
     /**
@@ -399,28 +416,28 @@ public final class Replicator {
                 && replication.votes.computeLeaseWaitNanos(position, placement, clocks::measureConfirmedNanos) == 0) {
             return true;
         }
-        if (waitNanos == 0 || (readerSites & ~context.getVoters(replica).getResponsiveSites()) != 0) {
+        if (waitNanos == 0 || (readerSites & ~localVoter.getVoters(replica).getResponsiveSites()) != 0) {
             clocks.requestProbes();
         }
-        long nowNanos = context.getNowNanos();
-        long pollNanos = context.getIntervals().getLingerNanos();
+        long nowNanos = runtime.getNowNanos();
+        long pollNanos = runtime.intervals().getLingerNanos();
         long wakeNanos = nowNanos + (waitNanos == 0 ? pollNanos : waitNanos);
         if (wakeNanos + pollNanos < replication.wakeNanos || replication.wakeNanos <= nowNanos) {
             replication.wakeNanos = wakeNanos;
-            context.runtime().timers().scheduleAt(wakeNanos, () -> advanceReplication(replica));
+            runtime.timers().scheduleAt(wakeNanos, () -> advanceReplication(replica));
         }
         return false;
     }
 
     private void settleEntries(Replica replica, Replication replication, long position) {
-        long stablePosition = retention.computeStablePosition(replica, context.getVoters(replica));
+        long stablePosition = retention.computeStablePosition(replica, localVoter.getVoters(replica));
         Mark held = null;
         // A resumed tally only assumes that every site has the position at which it started.
         if (position > replication.settledPosition) {
             held = Ballots.createMark(replication.ballot, position);
             replication.settledPosition = position;
         }
-        context.sendLazily(
+        groupMessenger.sendLazily(
                 replica,
                 ~replication.skippedSites,
                 new Settled(replica.getGroupId(), stablePosition, replication.votes.getAcceptedSites(position), held));
@@ -431,13 +448,13 @@ public final class Replicator {
 
     /** Retries the groups that have made no progress, and stops waiting for slow voters. Called once per tick. */
     public void retryReplications() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         replications.visitStates((replica, replication) -> {
             if (!advanceReplication(replica) || replications.findState(replica) == null) {
                 return;
             }
-            boolean isOverdue = nowNanos - replication.progressNanos
-                    >= context.getIntervals().getRetryNanos();
+            boolean isOverdue =
+                    nowNanos - replication.progressNanos >= runtime.intervals().getRetryNanos();
             boolean isAnnounced = replication.votes.getMajorityPosition() >= replica.getCommitPosition();
             if (isOverdue && (replica.hasTail() || !isAnnounced)) {
                 requestMissingVotes(replica, replication);
@@ -449,12 +466,11 @@ public final class Replicator {
 
     /** Sends an Accept with no entries. A voter acknowledges it again, or finds its gap and fetches what it lacks. */
     private void requestMissingVotes(Replica replica, Replication replication) {
-        replication.progressNanos = context.getNowNanos();
+        replication.progressNanos = runtime.getNowNanos();
         replication.skippedSites = 0;
         long nextPosition = replica.getLastPosition() + 1;
         int missingSites = ~replication.votes.getAcceptedSites(replica.getLastPosition());
-        if (SiteSets.contains(missingSites, context.getSite())
-                && !context.batches().isStalled()) {
+        if (SiteSets.contains(missingSites, localVoter.getSite()) && !batches.isStalled()) {
             acceptor.acceptEntries(
                     replica,
                     replication.ballot,
@@ -462,12 +478,12 @@ public final class Replicator {
                     List.of(),
                     computeRecipients(replica, replica.getLastPosition(), List.of(), 0));
         }
-        int liveFollowers = context.getVoters(replica).getLiveSites() & getFollowerSites();
+        int liveFollowers = localVoter.getVoters(replica).getLiveSites() & getFollowerSites();
         sendAccept(replica, replication, missingSites & liveFollowers, nextPosition);
     }
 
     private int getFollowerSites() {
-        return ~SiteSets.of(context.getSite());
+        return ~SiteSets.of(localVoter.getSite());
     }
 
     private static long countBytes(List<Entry> entries) {

@@ -8,8 +8,12 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Activity;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.Settled;
 
@@ -21,10 +25,23 @@ public final class Retention {
     /** How many entries are kept, beyond what safety needs, so that a lagging full replica needs no snapshot. */
     private static final int MAX_LAGGING_ENTRIES = 1024;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final GroupMessenger groupMessenger;
+    private final BatchWriter batches;
+    private final ReplicaLog replicaLog;
 
-    public Retention(NodeContext context) {
-        this.context = context;
+    public Retention(
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            GroupMessenger groupMessenger,
+            BatchWriter batches,
+            ReplicaLog replicaLog) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.groupMessenger = groupMessenger;
+        this.batches = batches;
+        this.replicaLog = replicaLog;
     }
 
     /**
@@ -36,7 +53,7 @@ public final class Retention {
         long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
         boolean isCommitAdvanced = newCommit > replica.getCommitPosition();
         if (isCommitAdvanced || newStable > replica.getStablePosition()) {
-            context.replicaLog().logProgress(replica, newCommit, newStable);
+            replicaLog.logProgress(replica, newCommit, newStable);
             dropRowsIfDemoted(replica);
         }
         return isCommitAdvanced;
@@ -45,9 +62,9 @@ public final class Retention {
     private void dropRowsIfDemoted(Replica replica) {
         Placement placement = replica.getPlacement();
         if (replica.hasRows()
-                && !Placements.isRowSite(placement, context.getSite())
+                && !Placements.isRowSite(placement, localVoter.getSite())
                 && replica.getStablePosition() >= placement.getReplicaChangePosition()) {
-            context.replicaLog().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }
 
@@ -66,7 +83,7 @@ public final class Retention {
     }
 
     public void handleAppliedQuery(Replica replica, int site, AppliedQuery query) {
-        context.replicaLog().logMarkIfBehind(replica, query.getLogEnd());
+        replicaLog.logMarkIfBehind(replica, query.getLogEnd());
         sendApplied(replica, site, false);
     }
 
@@ -76,15 +93,15 @@ public final class Retention {
                 isFullReplica(replica) ? replica.getCommitPosition() : 0,
                 replica.getStablePosition(),
                 endsCatchUp);
-        if (context.replicaLog().isDurable(replica)) {
-            context.sendLazily(replica, SiteSets.of(site), message);
+        if (replicaLog.isDurable(replica)) {
+            groupMessenger.sendLazily(replica, SiteSets.of(site), message);
         } else {
-            context.batches().runAfterLazySync(() -> context.sendLazily(replica, SiteSets.of(site), message));
+            batches.runAfterLazySync(() -> groupMessenger.sendLazily(replica, SiteSets.of(site), message));
         }
     }
 
     private boolean isFullReplica(Replica replica) {
-        return replica.hasRows() && Placements.isRowSite(replica.getPlacement(), context.getSite());
+        return replica.hasRows() && Placements.isRowSite(replica.getPlacement(), localVoter.getSite());
     }
 
     /** Like {@link #queryApplied(Replica)}, unless the full replicas at {@code readySites} are too few to decide. */
@@ -107,11 +124,11 @@ public final class Retention {
                 appliedQuery.setLogEnd(replica.getLogEnd());
             }
             GroupMessage query =
-                    context.createMessage(replica).setAppliedQuery(appliedQuery).build();
-            context.sendLazily(replica, sites & Placements.getRowSites(replica.getPlacement()), query);
+                    replica.createMessage().setAppliedQuery(appliedQuery).build();
+            groupMessenger.sendLazily(replica, sites & Placements.getRowSites(replica.getPlacement()), query);
             // The replies add up on the heap, so an eviction between two of them would lose the earlier one.
             replica.addPin();
-            context.runtime().timers().scheduleAfter(context.getIntervals().getRetryNanos(), replica::removePin);
+            runtime.timers().scheduleAfter(runtime.intervals().getRetryNanos(), replica::removePin);
         }
     }
 
@@ -128,7 +145,8 @@ public final class Retention {
     public void announceStablePosition(Replica replica, VoterSet voters) {
         long stablePosition = computeStablePosition(replica, voters);
         if (stablePosition > replica.getStablePosition()) {
-            context.sendLazily(replica, SiteSets.ALL, new Settled(replica.getGroupId(), stablePosition, 0, null));
+            groupMessenger.sendLazily(
+                    replica, SiteSets.ALL, new Settled(replica.getGroupId(), stablePosition, 0, null));
         }
     }
 

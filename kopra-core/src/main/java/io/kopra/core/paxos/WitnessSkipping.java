@@ -1,13 +1,14 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 
 /**
@@ -15,13 +16,15 @@ import java.util.List;
  * they commit the entry alone, and a witness would only store it until they have applied it (journal/speed.md).
  */
 final class WitnessSkipping {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
     /** By site, until when it is taken to be slow. */
     private final long[] lateUntilNanos;
 
-    WitnessSkipping(NodeContext context) {
-        this.context = context;
-        lateUntilNanos = new long[context.topology().getSiteCount()];
+    WitnessSkipping(NodeRuntime runtime, Topology topology) {
+        this.runtime = runtime;
+        this.topology = topology;
+        lateUntilNanos = new long[topology.getSiteCount()];
     }
 
     /** Returns the witnesses if {@code entries} can do without them, and otherwise no site. */
@@ -36,18 +39,18 @@ final class WitnessSkipping {
         }
         int rowSites = Placements.getRowSites(state.getPlacement());
         int witnesses = (SiteSets.of(voters.getSiteCount()) - 1) & ~rowSites;
-        int readySites = voters.getWritableSites(context.isDiskFull()) & voters.getResponsiveSites();
+        int readySites = voters.getWritableSites(runtime.isDiskFull()) & voters.getResponsiveSites();
         if (witnesses == 0 || (rowSites & ~readySites) != 0) {
             return 0;
         }
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         for (int site = 0; site < lateUntilNanos.length; site++) {
             if (SiteSets.contains(rowSites, site) && nowNanos < lateUntilNanos[site]) {
                 return 0;
             }
         }
-        int nearestWitness = voters.findNearestSite(context.getSite(), witnesses);
-        return voters.getRoundTripMicros(context.getSite(), nearestWitness)
+        int nearestWitness = voters.findNearestSite(topology.getSite(), witnesses);
+        return voters.getRoundTripMicros(topology.getSite(), nearestWitness)
                         < findLongestRoundTripMicros(voters, rowSites)
                 ? 0
                 : witnesses;
@@ -55,7 +58,7 @@ final class WitnessSkipping {
 
     /** Returns how long the leader waits for {@code sites} before it sends the entry to the witnesses after all. */
     long computeHedgeDelayNanos(VoterSet voters, int sites) {
-        Intervals intervals = context.getIntervals();
+        Intervals intervals = runtime.intervals();
         return Math.min(
                 findLongestRoundTripMicros(voters, sites) * 1000L + intervals.getTickNanos() / 4,
                 intervals.getRetryNanos());
@@ -63,7 +66,7 @@ final class WitnessSkipping {
 
     /** Keeps a late site late while its votes would still cause a hedge, so that no write has to find that out. */
     void recordVoteDelay(VoterSet voters, int site, long delayNanos) {
-        if (context.getNowNanos() < lateUntilNanos[site]
+        if (runtime.getNowNanos() < lateUntilNanos[site]
                 && delayNanos > computeHedgeDelayNanos(voters, SiteSets.of(site))) {
             markLate(SiteSets.of(site));
         }
@@ -74,7 +77,7 @@ final class WitnessSkipping {
         for (int site = 0; site < lateUntilNanos.length; site++) {
             if (SiteSets.contains(sites, site)) {
                 lateUntilNanos[site] =
-                        context.getNowNanos() + context.getIntervals().getSettleNanos();
+                        runtime.getNowNanos() + runtime.intervals().getSettleNanos();
             }
         }
     }
@@ -83,7 +86,7 @@ final class WitnessSkipping {
         int longestMicros = 0;
         for (int site = 0; site < voters.getSiteCount(); site++) {
             if (SiteSets.contains(sites, site)) {
-                longestMicros = Math.max(longestMicros, voters.getRoundTripMicros(context.getSite(), site));
+                longestMicros = Math.max(longestMicros, voters.getRoundTripMicros(topology.getSite(), site));
             }
         }
         return longestMicros;

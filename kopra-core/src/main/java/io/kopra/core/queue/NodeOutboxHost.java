@@ -3,27 +3,33 @@ package io.kopra.core.queue;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Connects the {@link OutboxDispatcher} to a running node. */
-public record NodeOutboxHost(NodeContext context, BiConsumer<Call, Consumer<Response>> callSubmitter)
+public record NodeOutboxHost(
+        NodeRuntime runtime,
+        LocalVoter localVoter,
+        ReplicaCache replicas,
+        BiConsumer<Call, Consumer<Response>> callSubmitter)
         implements OutboxHost {
     @Override
     public long getNowNanos() {
-        return context.getNowNanos();
+        return runtime.getNowNanos();
     }
 
     @Override
     public long getWallMillis() {
-        return context.runtime().environment().clock().getWallMillis();
+        return runtime.environment().clock().getWallMillis();
     }
 
     @Override
     public void scheduleAfter(long delayNanos, Runnable action) {
-        context.runtime().timers().scheduleAfter(delayNanos, action);
+        runtime.timers().scheduleAfter(delayNanos, action);
     }
 
     @Override
@@ -34,9 +40,9 @@ public record NodeOutboxHost(NodeContext context, BiConsumer<Call, Consumer<Resp
     @Override
     public <T> void queryRows(
             String groupId, Function<RowReader, T> query, Consumer<T> onResult, Runnable onLeadershipLoss) {
-        context.replicas().withReplica(groupId, replica -> {
-            if (context.isLeading(replica)) {
-                context.replicas().queryRows(replica, query::apply, onResult);
+        replicas.withReplica(groupId, replica -> {
+            if (localVoter.isLeading(replica)) {
+                replicas.queryRows(replica, query::apply, onResult);
             } else {
                 onLeadershipLoss.run();
             }

@@ -1,6 +1,7 @@
 package io.kopra.core.read;
 
 import io.kopra.core.catchup.Repairer;
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.environment.Lane;
@@ -14,11 +15,15 @@ import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PositionQuery;
 import io.kopra.core.proto.PositionReply;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +59,12 @@ public final class CurrentReads {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final Messenger messenger;
+    private final GroupMessenger groupMessenger;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
     private final LeaseHolder leases;
     private final Replicator replicator;
     private final Repairer repairer;
@@ -62,27 +72,41 @@ public final class CurrentReads {
     private final Map<Long, Waiter> waitersByQuery = new HashMap<>();
     private long lastQueryId;
 
-    public CurrentReads(NodeContext context, LeaseHolder leases, Replicator replicator, Repairer repairer) {
-        this.context = context;
+    public CurrentReads(
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            Messenger messenger,
+            GroupMessenger groupMessenger,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            LeaseHolder leases,
+            Replicator replicator,
+            Repairer repairer) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.messenger = messenger;
+        this.groupMessenger = groupMessenger;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
         this.leases = leases;
         this.replicator = replicator;
         this.repairer = repairer;
-        lastQueryId = (long) context.incarnation() << 40;
+        lastQueryId = (long) localVoter.incarnation() << 40;
     }
 
     /** Returns whether the replica may take the barrier for {@code call} from its own log and mark. */
     public boolean canReadLocally(Replica replica, VoterSet voters, PendingCall call) {
         return replica.hasRows()
-                && context.runtime().settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
+                && runtime.settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
                 && leases.coversRequest(
                         voters, replica.getPlacement(), call.getOrigin().clockEvidence());
     }
 
     /** Returns whether grants that permitted a local read under {@code previous} also do under {@code current}. */
     private boolean isStillLocalReader(Placement previous, Placement current) {
-        return SiteSets.contains(current.getReaderSites(), context.getSite())
+        return SiteSets.contains(current.getReaderSites(), localVoter.getSite())
                 || (current.getReaderSites() == previous.getReaderSites()
-                        && SiteSets.contains(current.getSuccessorSites(), context.getSite()));
+                        && SiteSets.contains(current.getSuccessorSites(), localVoter.getSite()));
     }
 
     /** Runs {@code onCurrent} when the replica is current for {@code call}, which may be at once. */
@@ -90,7 +114,7 @@ public final class CurrentReads {
         Mark barrier = null;
         if (canReadLocally(replica, voters, call)) {
             // A leader's own uncommitted entries have not been acknowledged, so it need not wait for them.
-            barrier = context.isLeading(replica) && replica.getMark() == null
+            barrier = localVoter.isLeading(replica) && replica.getMark() == null
                     ? Ballots.createMark(replica.getAcceptedBallot(), replicator.getReadPosition(replica))
                     : replica.getHighestKnownAccept();
             if (barrier.getPosition() <= replica.getCommitPosition()) {
@@ -100,7 +124,7 @@ public final class CurrentReads {
             }
         }
         call.enterStage(CallStage.CONFIRMING_POSITION);
-        Waiter waiter = new Waiter(call, onCurrent, context.getNowNanos());
+        Waiter waiter = new Waiter(call, onCurrent, runtime.getNowNanos());
         List<Waiter> waiters = waitersByGroup.findState(replica);
         if (waiters == null) {
             waiters = new ArrayList<>();
@@ -117,9 +141,9 @@ public final class CurrentReads {
     }
 
     private void countLocalRead(Replica replica) {
-        context.countEvent(EventCounts.Event.LOCAL_READS);
-        if (replica.getPromisedBallot().getSite() != context.getSite()) {
-            context.countEvent(EventCounts.Event.FOLLOWER_LOCAL_READS);
+        runtime.countEvent(EventCounts.Event.LOCAL_READS);
+        if (replica.getPromisedBallot().getSite() != localVoter.getSite()) {
+            runtime.countEvent(EventCounts.Event.FOLLOWER_LOCAL_READS);
             replica.getActivity().hasServedRead = true;
         }
     }
@@ -132,25 +156,23 @@ public final class CurrentReads {
         waiter.queryEpoch = voters.getEpoch();
         waiter.repliedSites = 0;
         waitersByQuery.put(waiter.queryId, waiter);
-        context.countEvent(EventCounts.Event.QUORUM_READS);
+        runtime.countEvent(EventCounts.Event.QUORUM_READS);
         sendQuery(replica, voters, waiter);
     }
 
     private void sendQuery(Replica replica, VoterSet voters, Waiter waiter) {
-        waiter.queryNanos = context.getNowNanos();
-        GroupMessage query = context.createMessage(replica)
+        waiter.queryNanos = runtime.getNowNanos();
+        GroupMessage query = replica.createMessage()
                 .setPositionQuery(PositionQuery.newBuilder().setQueryId(waiter.queryId))
                 .build();
-        context.messenger().sendToSites(voters, ~waiter.repliedSites, Lane.LIVE, query);
+        messenger.sendToSites(voters, ~waiter.repliedSites, Lane.LIVE, query);
     }
 
     public void handleQuery(Replica replica, int site, PositionQuery query) {
         PositionReply.Builder reply =
                 PositionReply.newBuilder().setQueryId(query.getQueryId()).setLogEnd(replica.getLogEnd());
-        context.sendMessage(
-                replica,
-                site,
-                context.createMessage(replica).setPositionReply(reply).build());
+        groupMessenger.sendMessage(
+                replica, site, replica.createMessage().setPositionReply(reply).build());
     }
 
     public void handleReply(Replica replica, VoterSet voters, int site, PositionReply reply) {
@@ -163,21 +185,21 @@ public final class CurrentReads {
         if (SiteSets.countSites(waiter.repliedSites) >= voters.getMajority()) {
             waitersByQuery.remove(waiter.queryId);
             waiter.queryId = 0;
-            context.replicaLog().logMarkIfBehind(replica, waiter.barrier);
-            context.replicas().markChanged(replica);
+            replicaLog.logMarkIfBehind(replica, waiter.barrier);
+            replicas.markChanged(replica);
             repairIfStuck(replica, waiter);
         }
     }
 
     /** Starts a repair if the barrier is not simply an entry that its live leader is about to commit. */
     private void repairIfStuck(Replica replica, Waiter waiter) {
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         int leaderSite = replica.getPromisedBallot().getSite();
-        boolean isLeaderAbsent = leaderSite == context.getSite()
-                ? !context.isLeading(replica)
+        boolean isLeaderAbsent = leaderSite == localVoter.getSite()
+                ? !localVoter.isLeading(replica)
                 : !SiteSets.contains(voters.getLiveSites(), leaderSite);
-        boolean isOverdue = context.getNowNanos() - waiter.startNanos
-                >= context.getIntervals().getTickNanos();
+        boolean isOverdue =
+                runtime.getNowNanos() - waiter.startNanos >= runtime.intervals().getTickNanos();
         if (waiter.barrier.getPosition() > replica.getCommitPosition()
                 && (replica.getMark() != null || isLeaderAbsent || isOverdue)) {
             repairer.repairReplica(replica);
@@ -206,7 +228,7 @@ public final class CurrentReads {
 
     /** Returns whether the waiter is finished, and then adds what must follow to {@code actions}. */
     private boolean advanceWaiter(Replica replica, Waiter waiter, List<Runnable> actions) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (waiter.call.isDone()) {
             return true;
         }
@@ -245,9 +267,9 @@ public final class CurrentReads {
             for (Waiter waiter : waiters) {
                 if (waiter.queryId == 0) {
                     repairIfStuck(replica, waiter);
-                } else if (context.getNowNanos() - waiter.queryNanos
-                        >= context.getIntervals().getRetryNanos()) {
-                    sendQuery(replica, context.getVoters(replica), waiter);
+                } else if (runtime.getNowNanos() - waiter.queryNanos
+                        >= runtime.intervals().getRetryNanos()) {
+                    sendQuery(replica, localVoter.getVoters(replica), waiter);
                 }
             }
         });

@@ -4,10 +4,11 @@ import com.google.protobuf.ByteString;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
+import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,7 +71,8 @@ final class Pins {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
     private final Map<Long, Pin> pins = new LinkedHashMap<>();
     private final Map<Long, Integer> pinCountsByConnection = new HashMap<>();
     private final LinkedHashSet<Long> disconnectedPinIds = new LinkedHashSet<>();
@@ -79,8 +81,9 @@ final class Pins {
     private long effectsBytes;
 
     /** {@code maxEffectsBytes} bounds the effects that pins keep on the heap because their snapshots lack them. */
-    Pins(NodeContext context, long maxEffectsBytes) {
-        this.context = context;
+    Pins(NodeRuntime runtime, LocalVoter localVoter, long maxEffectsBytes) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
         this.maxEffectsBytes = maxEffectsBytes;
     }
 
@@ -110,12 +113,12 @@ final class Pins {
 
     /** Pins the replica's commit position, and returns the pin's id. */
     long createPin(Replica replica, long connectionId) {
-        long pinId = context.runtime().environment().random().nextLong(1, 1L << 50) << SITE_BITS | context.getSite();
+        long pinId = runtime.environment().random().nextLong(1, 1L << 50) << SITE_BITS | localVoter.getSite();
         Pin pin = new Pin(
                 pinId,
                 replica,
-                context.getClientPosition(replica),
-                context.runtime().environment().storage().acquireSnapshot());
+                localVoter.getClientPosition(replica),
+                runtime.environment().storage().acquireSnapshot());
         assignPin(pin, connectionId, IDLE_TIMEOUT_NANOS);
         pins.put(pinId, pin);
         effectsBytes += countBytes(pin.unwrittenEffects);
@@ -145,13 +148,13 @@ final class Pins {
         }
         disconnectedPinIds.remove(pin.id);
         pin.connectionId = connectionId;
-        pin.expiryNanos = context.getNowNanos() + timeoutNanos;
+        pin.expiryNanos = runtime.getNowNanos() + timeoutNanos;
     }
 
     <T> void queryPin(Pin pin, Function<RowView, T> query, Consumer<T> onResult) {
         pin.referenceCount++;
         RowView rows = new RowView(pin.snapshot, pin.groupKey, new RowOverlay(new ArrayList<>(pin.unwrittenEffects)));
-        context.runtime().environment().workers().submitJob(() -> query.apply(rows), result -> {
+        runtime.environment().workers().submitJob(() -> query.apply(rows), result -> {
             pin.releaseReference();
             onResult.accept(result);
         });
@@ -167,7 +170,7 @@ final class Pins {
     }
 
     void expirePins() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         pins.entrySet().stream()
                 .filter(pin -> pin.getValue().expiryNanos <= nowNanos)
                 .map(Map.Entry::getKey)

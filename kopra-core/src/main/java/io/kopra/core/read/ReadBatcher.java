@@ -2,11 +2,13 @@ package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.CallStage;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,12 +42,16 @@ final class ReadBatcher {
         boolean isJobRunning;
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final ReplicaCache replicas;
     private final ReadStarter starter;
     private final ActiveGroups<Batch> batches = new ActiveGroups<>();
 
-    ReadBatcher(NodeContext context, ReadStarter starter) {
-        this.context = context;
+    ReadBatcher(NodeRuntime runtime, LocalVoter localVoter, ReplicaCache replicas, ReadStarter starter) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.replicas = replicas;
         this.starter = starter;
     }
 
@@ -77,8 +83,8 @@ final class ReadBatcher {
 
     /** Continues a read that has waited since {@code position}. The replica may have been evicted or dropped since. */
     private void resumeRead(ReadJob job, long position) {
-        context.replicas().withReplica(job.getCall().getRequest().getGroupId(), replica -> {
-            if (context.findVoters(replica) != null && replica.getCommitPosition() >= position) {
+        replicas.withReplica(job.getCall().getRequest().getGroupId(), replica -> {
+            if (localVoter.findVoters(replica) != null && replica.getCommitPosition() >= position) {
                 executeRead(replica, job);
             } else {
                 job.releasePermits();
@@ -89,13 +95,13 @@ final class ReadBatcher {
 
     private void submitJob(Replica replica, ReadJob job) {
         long position = replica.getCommitPosition();
-        RowView rows = context.replicas().openRowView(replica);
+        RowView rows = replicas.openRowView(replica);
         Supplier<ReadJob> execution = () -> {
             try (rows) {
                 return job.executeQueries(rows);
             }
         };
-        context.runtime().environment().workers().submitJob(execution, _ -> finishJob(job, position));
+        runtime.environment().workers().submitJob(execution, _ -> finishJob(job, position));
     }
 
     private void finishJob(ReadJob job, long position) {
@@ -122,10 +128,10 @@ final class ReadBatcher {
             return;
         }
         extendOverlay(replica, batch);
-        RowView rows = new RowView(
-                context.runtime().environment().storage().acquireSnapshot(), replica.getGroupKey(), batch.overlay);
+        RowView rows =
+                new RowView(runtime.environment().storage().acquireSnapshot(), replica.getGroupKey(), batch.overlay);
         long position = replica.getCommitPosition();
-        context.runtime().environment().workers().submitJob(() -> executeJobs(rows, jobs), _ -> {
+        runtime.environment().workers().submitJob(() -> executeJobs(rows, jobs), _ -> {
             jobs.forEach(job -> finishJob(job, position));
             batch.isJobRunning = false;
             startJob(replica, batch);

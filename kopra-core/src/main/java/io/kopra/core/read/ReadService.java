@@ -7,6 +7,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.catchup.Repairer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.MeteredReader;
@@ -14,11 +15,13 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Mark;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.GroupExport;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,9 @@ public final class ReadService {
     private static final int MIN_SMALL_READ_PERMITS = 64;
     private static final int MAX_SMALL_READ_PERMITS = 256;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
     private final CurrentReads currentReads;
     private final LeaderChoice leaderChoice;
     private final Forwarder forwarder;
@@ -39,25 +44,30 @@ public final class ReadService {
     private final JobQueue largeReads;
 
     public ReadService(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            ReplicaCache replicas,
             CurrentReads currentReads,
             LeaderChoice leaderChoice,
             Forwarder forwarder,
             Repairer repairer,
             ReaderPromotion promotion) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
         this.currentReads = currentReads;
         this.leaderChoice = leaderChoice;
         this.forwarder = forwarder;
         this.repairer = repairer;
         this.promotion = promotion;
-        long maxBytes = context.runtime().settings().capacity().maxBufferedBytes() / 2;
-        pins = new Pins(context, maxBytes);
+        long maxBytes = runtime.settings().capacity().maxBufferedBytes() / 2;
+        pins = new Pins(runtime, localVoter, maxBytes);
         smallReads = new JobQueue(
                 "reads",
                 Math.clamp(maxBytes / MeteredReader.SMALL_JOB_BYTES, MIN_SMALL_READ_PERMITS, MAX_SMALL_READ_PERMITS));
-        largeReads = JobQueue.createForLargeJobs("large reads", context.runtime());
-        batcher = new ReadBatcher(context, this::startRead);
+        largeReads = JobQueue.createForLargeJobs("large reads", runtime);
+        batcher = new ReadBatcher(runtime, localVoter, replicas, this::startRead);
     }
 
     public void serveRead(Replica replica, VoterSet voters, PendingCall call) {
@@ -79,7 +89,8 @@ public final class ReadService {
     /** A position from before a jump does not compare with this replica's log, so only a current read covers it. */
     private boolean hasReachedPosition(Replica replica, long position) {
         return position == 0
-                || (position > context.getPositionOffset(replica) && position <= context.getClientPosition(replica));
+                || (position > localVoter.getPositionOffset(replica)
+                        && position <= localVoter.getClientPosition(replica));
     }
 
     private void serveCurrentRead(Replica replica, VoterSet voters, PendingCall call) {
@@ -104,7 +115,7 @@ public final class ReadService {
                 int otherSite = leaderChoice.chooseLeaderSite(replica, voters, declinedSites | ~responsiveSites);
                 site = otherSite == LeaderChoice.NO_SITE ? site : otherSite;
             }
-            if (site != context.getSite() && (site != LeaderChoice.NO_SITE || !replica.hasRows())) {
+            if (site != topology.getSite() && (site != LeaderChoice.NO_SITE || !replica.hasRows())) {
                 forwardRead(replica, voters, call, site);
                 return;
             }
@@ -126,11 +137,11 @@ public final class ReadService {
         ReadRequest read = call.getRequest().getRead();
         Response.Builder response = Response.newBuilder()
                 .setRequestId(call.getRequest().getRequestId())
-                .setPosition(context.getClientPosition(replica));
+                .setPosition(localVoter.getClientPosition(replica));
         if (replica.hasRows()
                 && !read.getCreatesPin()
                 && checkRead(read, call.getCall().getConnectionId(), replica) == null
-                && CachedRows.tryAddResults(context.runtime().environment().storage(), replica, read, response)) {
+                && CachedRows.tryAddResults(runtime.environment().storage(), replica, read, response)) {
             call.sendResponse(response.build());
         } else {
             batcher.executeRead(replica, createJob(call));
@@ -148,7 +159,7 @@ public final class ReadService {
             return false;
         }
         ReadRequest read = call.getRequest().getRead();
-        long position = context.getClientPosition(replica);
+        long position = localVoter.getClientPosition(replica);
         long connectionId = call.getCall().getConnectionId();
         Response.Builder response = Response.newBuilder().setPosition(position);
         RequestError error = checkRead(read, connectionId, replica);
@@ -168,7 +179,7 @@ public final class ReadService {
     }
 
     private @Nullable RequestError checkRead(ReadRequest read, long connectionId, Replica replica) {
-        long position = context.getClientPosition(replica);
+        long position = localVoter.getClientPosition(replica);
         if (read.getConsistency() == Consistency.EXACT && position != read.getPosition()) {
             return KopraException.createError(
                     ErrorCode.STALE_POSITION,
@@ -185,7 +196,7 @@ public final class ReadService {
                     ErrorCode.OVERLOADED,
                     "The node holds too many read-only transactions, in total or for this connection");
         }
-        return GroupExport.checkCutEpoch(read, context.topology().getShardMap());
+        return GroupExport.checkCutEpoch(read, topology.getShardMap());
     }
 
     private void servePinnedRead(VoterSet voters, ReadJob job) {
@@ -199,7 +210,7 @@ public final class ReadService {
             return;
         }
         job.releasePermits();
-        if (site == context.getSite() || site >= voters.getSiteCount()) {
+        if (site == topology.getSite() || site >= voters.getSiteCount()) {
             call.sendError(
                     ErrorCode.POSITION_TOO_OLD,
                     "Pin %d has expired, or its node has restarted".formatted(read.getPinId()));
@@ -208,8 +219,7 @@ public final class ReadService {
         } else {
             call.sendError(
                     ErrorCode.UNAVAILABLE,
-                    "Site %s, which holds the pin, is unreachable"
-                            .formatted(context.topology().getSiteName(site)));
+                    "Site %s, which holds the pin, is unreachable".formatted(topology.getSiteName(site)));
         }
     }
 

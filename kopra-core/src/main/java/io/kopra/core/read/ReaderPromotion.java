@@ -11,9 +11,10 @@ import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PlacementRefresh;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.WorkKind;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -27,18 +28,21 @@ public final class ReaderPromotion {
     /** Bounds the elections and entries that reads cause, as when a site fails or returns. */
     private static final int MAX_REFRESHES_IN_FLIGHT = 1024;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
     private final LeaderChoice leaderChoice;
     private final PlacementPolicy policy;
     private final BiConsumer<Call, Consumer<Response>> submitter;
     private final Set<String> refreshingGroupIds = new HashSet<>();
 
     public ReaderPromotion(
-            NodeContext context,
+            NodeRuntime runtime,
+            LocalVoter localVoter,
             LeaderChoice leaderChoice,
             PlacementPolicy policy,
             BiConsumer<Call, Consumer<Response>> submitter) {
-        this.context = context;
+        this.runtime = runtime;
+        this.localVoter = localVoter;
         this.leaderChoice = leaderChoice;
         this.policy = policy;
         this.submitter = submitter;
@@ -46,7 +50,7 @@ public final class ReaderPromotion {
 
     /** Counts a current read that a client of {@code originSite} has sent. */
     void countRead(Replica replica, int originSite) {
-        if (originSite != context.getSite() && policy.countForwardedRead(replica, originSite)) {
+        if (originSite != localVoter.getSite() && policy.countForwardedRead(replica, originSite)) {
             refreshPlacement(replica);
         }
     }
@@ -55,13 +59,13 @@ public final class ReaderPromotion {
     void promoteIfUseful(Replica replica, VoterSet voters, int leaderSite) {
         Placement placement = replica.getPlacement();
         if (!Placements.isAssigned(placement)
-                || SiteSets.contains(replica.getLatestPlacement().getReaderSites(), context.getSite())
-                || context.runtime().settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {
+                || SiteSets.contains(replica.getLatestPlacement().getReaderSites(), localVoter.getSite())
+                || runtime.settings().readPolicy() == NodeSettings.ReadPolicy.QUORUM) {
             return;
         }
         // An election costs several times a forwarded read, and most groups are not read again soon.
         if (++replica.getActivity().nonLocalReadCount > 1
-                && (leaderSite == context.getSite() || leaderChoice.canTakeBack(replica, voters))) {
+                && (leaderSite == localVoter.getSite() || leaderChoice.canTakeBack(replica, voters))) {
             refreshPlacement(replica);
         }
     }
@@ -72,7 +76,7 @@ public final class ReaderPromotion {
      */
     public void reclaimLeadership(Replica replica) {
         if (WorkKind.NON_PREFERRED_LEADER.isIn(replica.getWorkKinds())
-                && leaderChoice.canTakeBack(replica, context.getVoters(replica))) {
+                && leaderChoice.canTakeBack(replica, localVoter.getVoters(replica))) {
             refreshPlacement(replica);
         }
     }
@@ -84,9 +88,7 @@ public final class ReaderPromotion {
                     .setRequest(Request.newBuilder().setGroupId(groupId))
                     .setPlacementRefresh(PlacementRefresh.getDefaultInstance())
                     .build();
-            context.runtime()
-                    .timers()
-                    .scheduleAfter(0, () -> submitter.accept(call, _ -> refreshingGroupIds.remove(groupId)));
+            runtime.timers().scheduleAfter(0, () -> submitter.accept(call, _ -> refreshingGroupIds.remove(groupId)));
         }
     }
 }

@@ -10,6 +10,7 @@ import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
@@ -114,6 +115,11 @@ public final class Replica {
 
     public String getGroupId() {
         return groupId;
+    }
+
+    /** Returns a message about this group, to which the caller adds the content. */
+    public GroupMessage.Builder createMessage() {
+        return GroupMessage.newBuilder().setGroupId(groupId);
     }
 
     public int getShard() {

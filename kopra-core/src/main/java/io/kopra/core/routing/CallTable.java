@@ -3,12 +3,14 @@ package io.kopra.core.routing;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Call;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.IndexedSet;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.function.Consumer;
 
 /** The admitted calls of a node. It bounds their memory, and ends each one that times out or has no majority. */
@@ -19,29 +21,32 @@ public final class CallTable {
     /** The heap that a call takes besides its request, roughly. */
     private static final long CALL_OVERHEAD_BYTES = 256;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final ReplicaCache replicas;
     private final Consumer<PendingCall> router;
     private final SlowRequests slowRequests = new SlowRequests();
     private final IndexedSet<PendingCall> calls = new IndexedSet<>();
     private long byteCount;
 
-    public CallTable(NodeContext context, Consumer<PendingCall> router) {
-        this.context = context;
+    public CallTable(NodeRuntime runtime, Topology topology, ReplicaCache replicas, Consumer<PendingCall> router) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.replicas = replicas;
         this.router = router;
     }
 
     public void admitCall(Call call, PendingCall.Origin origin, Consumer<Response> onResponse) {
-        int shard = context.topology().computeShard(call.getRequest().getGroupId());
+        int shard = topology.computeShard(call.getRequest().getGroupId());
         PendingCall pending = new PendingCall(this, call, shard, origin, onResponse);
         calls.addElement(pending);
         byteCount += estimateBytes(pending);
-        context.countEvent(EventCounts.Event.REQUESTS);
-        if ((calls.getSize() > 1
-                        && byteCount > context.runtime().settings().capacity().maxBufferedBytes())
-                || context.replicas().isBacklogged()) {
-            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+        runtime.countEvent(EventCounts.Event.REQUESTS);
+        if ((calls.getSize() > 1 && byteCount > runtime.settings().capacity().maxBufferedBytes())
+                || replicas.isBacklogged()) {
+            runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             pending.refuseForNodeOverload("Node %s has %d pending requests"
-                    .formatted(context.runtime().settings().nodeName(), calls.getSize()));
+                    .formatted(runtime.settings().nodeName(), calls.getSize()));
         } else {
             routeCall(pending);
         }
@@ -52,7 +57,7 @@ public final class CallTable {
     }
 
     long getNowNanos() {
-        return context.getNowNanos();
+        return runtime.getNowNanos();
     }
 
     void routeCall(PendingCall call) {
@@ -66,16 +71,15 @@ public final class CallTable {
 
     /** Called once per tick. */
     public void expireCalls() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         for (PendingCall call : calls.copyElements()) {
-            VoterSet voters = context.topology().findVotersIfVoting(call.getShard());
+            VoterSet voters = topology.findVotersIfVoting(call.getShard());
             if (voters != null && needsMajority(call) && !voters.hasLiveMajority()) {
                 failWithoutMajority(call, voters);
             } else if (nowNanos >= call.getOrigin().deadlineNanos()) {
                 call.sendError(
                         ErrorCode.UNAVAILABLE,
-                        "The request timed out at node "
-                                + context.runtime().settings().nodeName());
+                        "The request timed out at node " + runtime.settings().nodeName());
             }
         }
     }

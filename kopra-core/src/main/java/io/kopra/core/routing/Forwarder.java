@@ -9,6 +9,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
@@ -16,8 +17,9 @@ import io.kopra.core.proto.ForwardedCall;
 import io.kopra.core.proto.ForwardedResponse;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -37,7 +39,9 @@ public final class Forwarder {
     /** {@code hasFallback} if another site can serve the call as soon as the member is unresponsive. */
     private record Forward(PendingCall call, int memberId, long deadlineNanos, boolean hasFallback) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Messenger messenger;
     private final ClusterClocks clocks;
     private final Map<Long, Forward> forwards = new LinkedHashMap<>();
     /** The members that are not peers, and so have no heartbeats, and that have let a call time out. */
@@ -46,16 +50,19 @@ public final class Forwarder {
     private final AbandonedCalls abandonedCalls;
     private long lastForwardId;
 
-    public Forwarder(NodeContext context, ClusterClocks clocks) {
-        this.context = context;
+    public Forwarder(
+            NodeRuntime runtime, Topology topology, LocalVoter localVoter, Messenger messenger, ClusterClocks clocks) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.messenger = messenger;
         this.clocks = clocks;
-        abandonedCalls = new AbandonedCalls(context.runtime());
-        lastForwardId = (long) context.incarnation() << 40;
+        abandonedCalls = new AbandonedCalls(runtime);
+        lastForwardId = (long) localVoter.incarnation() << 40;
     }
 
     /** Passes {@code call} to the voter of {@code site}, which will not pass it back here. */
     public void forwardToSite(PendingCall call, VoterSet voters, int site) {
-        forwardCall(call, voters.getMemberId(site), call.getOrigin().declinedSites() | SiteSets.of(context.getSite()));
+        forwardCall(call, voters.getMemberId(site), call.getOrigin().declinedSites() | SiteSets.of(topology.getSite()));
     }
 
     /** Passes {@code call} to the nearest other site that holds rows in {@code placement}. */
@@ -63,7 +70,7 @@ public final class Forwarder {
         int sites = voters.getLiveSites()
                 & Placements.getRowSites(placement)
                 & ~call.getOrigin().declinedSites();
-        int site = voters.findNearestSite(context.getSite(), SiteSets.remove(sites, context.getSite()));
+        int site = voters.findNearestSite(topology.getSite(), SiteSets.remove(sites, topology.getSite()));
         if (site < 0) {
             call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {
@@ -73,10 +80,10 @@ public final class Forwarder {
 
     /** Passes a call for a shard in which this node does not vote to a node that does, in this site if possible. */
     public void forwardToShard(PendingCall call) {
-        Shard shard = context.topology().getShardMap().getShards(call.getShard());
+        Shard shard = topology.getShardMap().getShards(call.getShard());
         int siteCount = shard.getMemberIdsCount();
         for (int offset = 0; offset < siteCount; offset++) {
-            int site = (context.getSite() + offset) % siteCount;
+            int site = (topology.getSite() + offset) % siteCount;
             int memberId = shard.getMemberIds(site);
             if (!SiteSets.contains(shard.getJoiningSites() | call.getOrigin().declinedSites(), site)
                     && isResponsive(memberId)) {
@@ -88,17 +95,17 @@ public final class Forwarder {
     }
 
     private boolean isResponsive(int memberId) {
-        Peer peer = context.topology().findPeer(memberId);
+        Peer peer = topology.findPeer(memberId);
         return peer != null
                 ? !peer.isSuspected()
-                : context.getNowNanos() >= unresponsiveUntilNanos.getOrDefault(memberId, 0L);
+                : runtime.getNowNanos() >= unresponsiveUntilNanos.getOrDefault(memberId, 0L);
     }
 
     private void forwardCall(PendingCall call, int memberId, int declinedSites) {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         int callBytes = call.getCall().getSerializedSize();
         // Long enough for a commit that waits out a lease, and short enough to retry after a lost frame.
-        long leaseNanos = context.getIntervals().leaseNanos();
+        long leaseNanos = runtime.intervals().leaseNanos();
         long maxNanos = call.getRequest().hasWatch()
                 ? WATCH_TIMEOUT_LEASES * leaseNanos
                 : leaseNanos * 3 / 2 + callBytes * NANOS_PER_BYTE;
@@ -110,7 +117,7 @@ public final class Forwarder {
                 new Forward(
                         call,
                         memberId,
-                        nowNanos + timeoutNanos + context.getIntervals().getRetryNanos(),
+                        nowNanos + timeoutNanos + runtime.intervals().getRetryNanos(),
                         hasFallback(call, memberId)));
         ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
                 .setForwardId(lastForwardId)
@@ -118,16 +125,16 @@ public final class Forwarder {
                 .setTimeoutMillis(Math.clamp(timeoutNanos / 1_000_000, 0, Integer.MAX_VALUE))
                 .setOriginSite(call.getOrigin().site())
                 .setDeclinedSites(declinedSites);
-        if (context.topology().findPeer(memberId) == null) {
+        if (topology.findPeer(memberId) == null) {
             forwarded.setClockEvidence(call.getOrigin().clockEvidence()); // Only a node of this site uses it.
         }
-        context.countEvent(EventCounts.Event.FORWARDED_REQUESTS);
+        runtime.countEvent(EventCounts.Event.FORWARDED_REQUESTS);
         sendMessage(
                 memberId, NodeMessage.newBuilder().setForwardedCall(forwarded).build());
     }
 
     private boolean hasFallback(PendingCall call, int memberId) {
-        Peer peer = context.topology().findPeer(memberId);
+        Peer peer = topology.findPeer(memberId);
         ReadRequest read = call.getRequest().getRead();
         return call.getRequest().hasRead()
                 && read.getConsistency() == Consistency.CURRENT
@@ -137,7 +144,7 @@ public final class Forwarder {
     }
 
     public void handleCall(int memberId, ForwardedCall forwarded, CallTable calls) {
-        long deadlineNanos = context.getNowNanos() + forwarded.getTimeoutMillis() * 1_000_000L;
+        long deadlineNanos = runtime.getNowNanos() + forwarded.getTimeoutMillis() * 1_000_000L;
         PendingCall.Origin origin = new PendingCall.Origin(
                 forwarded.getOriginSite(),
                 forwarded.getDeclinedSites(),
@@ -171,22 +178,22 @@ public final class Forwarder {
 
     /** Gives up on the forwards that are overdue or went to a suspected peer. Called once per tick. */
     public void expireForwards() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         List<Forward> expired = new ArrayList<>();
         forwards.values().removeIf(forward -> {
-            Peer peer = context.topology().findPeer(forward.memberId());
+            Peer peer = topology.findPeer(forward.memberId());
             boolean hasFailed = peer != null && (peer.isSuspected() || (forward.hasFallback() && !peer.isResponsive()));
             return (nowNanos >= forward.deadlineNanos() || hasFailed) && expired.add(forward);
         });
         unresponsiveUntilNanos.values().removeIf(untilNanos -> untilNanos <= nowNanos);
         for (Forward forward : expired) {
             unresponsiveUntilNanos.put(
-                    forward.memberId(), nowNanos + 3 * context.getIntervals().leaseNanos());
+                    forward.memberId(), nowNanos + 3 * runtime.intervals().leaseNanos());
             abandonedCalls.addCall(forward.call(), forward.memberId());
         }
     }
 
     private void sendMessage(int memberId, NodeMessage message) {
-        context.messenger().sendToMember(memberId, Messenger.selectLane(message.getSerializedSize()), message);
+        messenger.sendToMember(memberId, Messenger.selectLane(message.getSerializedSize()), message);
     }
 }

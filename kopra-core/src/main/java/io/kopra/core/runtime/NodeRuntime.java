@@ -22,6 +22,14 @@ public record NodeRuntime(
         return environment.clock().getMonotonicNanos();
     }
 
+    public boolean isDiskFull() {
+        return environment.storage().isDiskFull();
+    }
+
+    public void countEvent(EventCounts.Event event) {
+        events.countEvent(event);
+    }
+
     /** Runs {@code query} on a worker, against a view of the store that is taken now. */
     public <T> void queryStore(Function<StoreSnapshot, T> query, Consumer<T> onResult) {
         StoreSnapshot snapshot = environment.storage().acquireSnapshot();

@@ -4,9 +4,12 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.ScrubMessage;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.RowView;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
 
 /** A full replica's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
@@ -18,15 +21,22 @@ final class ChecksumResponder {
 
     private record Answer(String groupId, long position) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final GroupMessenger groupMessenger;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
     private final ActiveGroups<Query> waitingQueries = new ActiveGroups<>();
 
     /** A rejection counts once, and only for a checksum from this process, so a late one cannot discard repaired rows. */
     private final LinkedHashSet<Answer> answers = new LinkedHashSet<>();
 
-    ChecksumResponder(NodeContext context) {
-        this.context = context;
-        context.replicaLog().addCommitListener((replica, _) -> {
+    ChecksumResponder(
+            NodeRuntime runtime, GroupMessenger groupMessenger, ReplicaCache replicas, ReplicaLog replicaLog) {
+        this.runtime = runtime;
+        this.groupMessenger = groupMessenger;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
+        replicaLog.addCommitListener((replica, _) -> {
             Query query = waitingQueries.findState(replica);
             if (query != null && replica.getCommitPosition() >= query.position()) {
                 answerQuery(replica, query);
@@ -38,7 +48,7 @@ final class ChecksumResponder {
         Query query = new Query(
                 site,
                 position,
-                context.getNowNanos() + MAX_WAIT_LEASES * context.getIntervals().leaseNanos());
+                runtime.getNowNanos() + MAX_WAIT_LEASES * runtime.intervals().leaseNanos());
         if (replica.hasRows() && replica.getCommitPosition() < position) {
             waitingQueries.putState(replica, query);
         } else {
@@ -57,30 +67,27 @@ final class ChecksumResponder {
         if (answers.size() > MAX_REMEMBERED_ANSWERS) {
             answers.removeFirst();
         }
-        context.replicas()
-                .queryRows(
-                        replica,
-                        RowView::computeChecksum,
-                        checksum -> sendReply(replica, query, reply.setChecksum(checksum)));
+        replicas.queryRows(
+                replica, RowView::computeChecksum, checksum -> sendReply(replica, query, reply.setChecksum(checksum)));
     }
 
     private void sendReply(Replica replica, Query query, ScrubMessage.Builder reply) {
-        context.sendLazily(
+        groupMessenger.sendLazily(
                 replica,
                 SiteSets.of(query.site()),
-                context.createMessage(replica).setScrub(reply).build());
+                replica.createMessage().setScrub(reply).build());
     }
 
     /** Discards the rows. The background repair then copies them from another full replica. */
     void handleRejection(Replica replica, long position) {
         if (answers.remove(new Answer(replica.getGroupId(), position)) && replica.hasRows()) {
-            context.replicaLog().logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }
 
     void expireQueries() {
         waitingQueries.visitStates((replica, query) -> {
-            if (context.getNowNanos() >= query.deadlineNanos()) {
+            if (runtime.getNowNanos() >= query.deadlineNanos()) {
                 answerQuery(replica, query);
             }
         });

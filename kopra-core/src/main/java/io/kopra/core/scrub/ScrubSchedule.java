@@ -4,8 +4,9 @@ import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ScrubSchedule {
     private static final int PAGE_GROUPS = 256;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final ReplicaCache replicas;
     private final long intervalNanos;
     private final ArrayDeque<String> dueGroupIds = new ArrayDeque<>();
     private long passStartNanos;
@@ -29,22 +32,24 @@ final class ScrubSchedule {
     private long nextScanNanos;
     private boolean isScanning;
 
-    ScrubSchedule(NodeContext context) {
-        this.context = context;
-        Duration interval = context.runtime().settings().timing().scrubInterval();
+    ScrubSchedule(NodeRuntime runtime, Topology topology, ReplicaCache replicas) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.replicas = replicas;
+        Duration interval = runtime.settings().timing().scrubInterval();
         intervalNanos = interval.toNanos();
         // The wall clock sets the phase, so that a restart continues the pass without any saved state.
-        long wallMillis = context.runtime().environment().clock().getWallMillis();
+        long wallMillis = runtime.environment().clock().getWallMillis();
         passStartNanos =
-                context.getNowNanos() - Math.floorMod(wallMillis, Math.max(1, interval.toMillis())) * 1_000_000;
+                runtime.getNowNanos() - Math.floorMod(wallMillis, Math.max(1, interval.toMillis())) * 1_000_000;
         nextKey = computeDueKey();
-        nextScanNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
+        nextScanNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
     }
 
     /** Returns the next group that is due, or null if there is none or its page is still being read. */
     @Nullable
     String pollGroupId() {
-        if (dueGroupIds.isEmpty() && !isScanning && context.getNowNanos() >= nextScanNanos) {
+        if (dueGroupIds.isEmpty() && !isScanning && runtime.getNowNanos() >= nextScanNanos) {
             isScanning = true;
             if (nextKey.equals(StoreKeys.GROUP_END)) {
                 startPass();
@@ -56,22 +61,22 @@ final class ScrubSchedule {
     }
 
     private void startPass() {
-        passStartNanos = context.getNowNanos();
+        passStartNanos = runtime.getNowNanos();
         nextKey = ByteString.EMPTY;
         // On an idle node, a group may never have had its header written.
-        context.replicas().storeAllReplicas(() -> isScanning = false);
+        replicas.storeAllReplicas(() -> isScanning = false);
     }
 
     private void scanHeaders(ByteString startKey, ByteString dueKey) {
         ByteString endKey = Collections.max(List.of(startKey, dueKey), ByteString.unsignedLexicographicalComparator());
-        context.runtime().queryStore(snapshot -> readKeys(snapshot, startKey, endKey), keys -> {
+        runtime.queryStore(snapshot -> readKeys(snapshot, startKey, endKey), keys -> {
             isScanning = false;
             keys.forEach(key -> dueGroupIds.add(StoreKeys.parseGroupId(key)));
             if (keys.size() == PAGE_GROUPS) {
                 nextKey = StoreKeys.createSuccessorKey(keys.getLast());
             } else {
                 nextKey = endKey;
-                nextScanNanos = context.getNowNanos() + context.getIntervals().leaseNanos();
+                nextScanNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
             }
         });
     }
@@ -85,11 +90,10 @@ final class ScrubSchedule {
 
     /** Returns the key below which every group of this pass is due. */
     private ByteString computeDueKey() {
-        Topology topology = context.topology();
         int[] shards = IntStream.range(0, topology.getShardMap().getShardsCount())
                 .filter(shard -> topology.findVoters(shard) != null)
                 .toArray();
-        double progress = (double) (context.getNowNanos() - passStartNanos) / intervalNanos;
+        double progress = (double) (runtime.getNowNanos() - passStartNanos) / intervalNanos;
         if (progress >= 1) {
             return StoreKeys.GROUP_END;
         }

@@ -1,14 +1,21 @@
 package io.kopra.core.scrub;
 
 import io.kopra.api.proto.Divergence;
+import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ScrubMessage;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Map;
@@ -40,7 +47,13 @@ public final class Scrubber {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final FailureDetector detector;
+    private final GroupMessenger groupMessenger;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
     private final ScrubSchedule schedule;
     private final ChecksumResponder responder;
     private final UploadCollector uploadCollector;
@@ -48,11 +61,26 @@ public final class Scrubber {
     private final ArrayDeque<Divergence> divergences = new ArrayDeque<>();
     private int activeVisitCount;
 
-    public Scrubber(NodeContext context, UploadCollector uploadCollector) {
-        this.context = context;
+    public Scrubber(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            FailureDetector detector,
+            GroupMessenger groupMessenger,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            UploadCollector uploadCollector) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.detector = detector;
+        this.groupMessenger = groupMessenger;
+        this.batches = batches;
+        this.replicas = replicas;
         this.uploadCollector = uploadCollector;
-        schedule = new ScrubSchedule(context);
-        responder = new ChecksumResponder(context);
+        schedule = new ScrubSchedule(runtime, topology, replicas);
+        responder = new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog);
     }
 
     /** Returns the latest differences that this process has found, oldest first. */
@@ -63,7 +91,7 @@ public final class Scrubber {
     public void runTick() {
         responder.expireQueries();
         comparisons.visitStates((replica, comparison) -> {
-            if (context.getNowNanos() >= comparison.deadlineNanos || context.findVoters(replica) == null) {
+            if (runtime.getNowNanos() >= comparison.deadlineNanos || localVoter.findVoters(replica) == null) {
                 finishComparison(replica, comparison);
             }
         });
@@ -73,7 +101,7 @@ public final class Scrubber {
                 return;
             }
             activeVisitCount++;
-            context.replicas().withReplica(groupId, replica -> {
+            replicas.withReplica(groupId, replica -> {
                 startComparison(replica);
                 uploadCollector.collectUploads(replica, () -> activeVisitCount--);
             });
@@ -82,21 +110,21 @@ public final class Scrubber {
 
     private boolean hasCapacity() {
         return comparisons.getGroupCount() + activeVisitCount < MAX_COMPARISONS
-                && context.detector().isHealthy()
-                && !context.batches().isBacklogged();
+                && detector.isHealthy()
+                && !batches.isBacklogged();
     }
 
     private void startComparison(Replica replica) {
-        VoterSet voters = context.findVoters(replica);
+        VoterSet voters = localVoter.findVoters(replica);
         if (voters == null || comparisons.findState(replica) != null) {
             return;
         }
         int sites = Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites();
         int leaderSite = replica.getPromisedBallot().getSite();
         int askingSite = SiteSets.contains(sites, leaderSite) ? leaderSite : Integer.numberOfTrailingZeros(sites);
-        if (askingSite == context.getSite() && SiteSets.countSites(sites) > 1) {
-            long deadlineNanos = context.getNowNanos()
-                    + COMPARISON_TIMEOUT_LEASES * context.getIntervals().leaseNanos();
+        if (askingSite == topology.getSite() && SiteSets.countSites(sites) > 1) {
+            long deadlineNanos = runtime.getNowNanos()
+                    + COMPARISON_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
             Comparison comparison = new Comparison(replica.getLastPosition(), sites, deadlineNanos);
             comparisons.putState(replica, comparison);
             sendMessage(replica, sites, comparison, ScrubMessage.newBuilder().setQuery(true));
@@ -133,7 +161,7 @@ public final class Scrubber {
         Collection<Integer> agreeingSets = comparison.sitesByChecksum.values();
         int answeredSites = agreeingSets.stream().reduce(0, (left, right) -> left | right);
         if (SiteSets.countSites(answeredSites) > 1) {
-            context.countEvent(EventCounts.Event.SCRUBBED_GROUPS);
+            runtime.countEvent(EventCounts.Event.SCRUBBED_GROUPS);
         }
         if (agreeingSets.size() > 1) {
             int majoritySites = agreeingSets.stream()
@@ -151,11 +179,11 @@ public final class Scrubber {
     }
 
     private void recordDivergence(Replica replica, long position, int rejectedSites) {
-        context.countEvent(EventCounts.Event.DIVERGED_GROUPS);
+        runtime.countEvent(EventCounts.Event.DIVERGED_GROUPS);
         divergences.add(Divergence.newBuilder()
                 .setGroupId(replica.getGroupId())
                 .setPosition(position)
-                .addAllRepairedSites(context.topology().listSiteNames(rejectedSites))
+                .addAllRepairedSites(topology.listSiteNames(rejectedSites))
                 .build());
         if (divergences.size() > MAX_REPORTED_DIVERGENCES) {
             divergences.remove();
@@ -163,10 +191,10 @@ public final class Scrubber {
     }
 
     private void sendMessage(Replica replica, int sites, Comparison comparison, ScrubMessage.Builder message) {
-        context.sendLazily(
+        groupMessenger.sendLazily(
                 replica,
                 sites,
-                context.createMessage(replica)
+                replica.createMessage()
                         .setScrub(message.setPosition(comparison.position))
                         .build());
     }

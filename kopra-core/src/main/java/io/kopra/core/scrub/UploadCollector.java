@@ -8,19 +8,29 @@ import io.kopra.api.proto.Scan;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Deletes the expired uploads of each group that the scrubber visits (journal/streamed-values.md). */
 public final class UploadCollector {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final ReplicaCache replicas;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
 
-    public UploadCollector(NodeContext context, BiConsumer<Call, Consumer<Response>> callSubmitter) {
-        this.context = context;
+    public UploadCollector(
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            ReplicaCache replicas,
+            BiConsumer<Call, Consumer<Response>> callSubmitter) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.replicas = replicas;
         this.callSubmitter = callSubmitter;
     }
 
@@ -28,18 +38,18 @@ public final class UploadCollector {
     void collectUploads(Replica replica, Runnable onFinished) {
         GroupState state = replica.getState();
         if (!replica.hasRows()
-                || state.getPlacement().getHomeSite() != context.getSite()
-                || context.findVoters(replica) == null) {
+                || state.getPlacement().getHomeSite() != localVoter.getSite()
+                || localVoter.findVoters(replica) == null) {
             onFinished.run();
             return;
         }
         String groupId = replica.getGroupId();
-        long wallMillis = context.runtime().environment().clock().getWallMillis();
+        long wallMillis = runtime.environment().clock().getWallMillis();
         Scan scan = Scan.newBuilder()
                 .setRange(RowSpace.getUserSpace(state).encodeRange(StreamedValue.createExpiredMarkerRange(wallMillis)))
                 .setLimit(1)
                 .build();
-        context.replicas().queryRows(replica, rows -> rows.scanRows(scan), page -> {
+        replicas.queryRows(replica, rows -> rows.scanRows(scan), page -> {
             ByteString uploadId = page.getRowsCount() == 0
                     ? ByteString.EMPTY
                     : page.getRows(0).getValue();
@@ -53,7 +63,7 @@ public final class UploadCollector {
     }
 
     private void deleteUpload(String groupId, TransactionId uploadId, Runnable onFinished) {
-        Environment environment = context.runtime().environment();
+        Environment environment = runtime.environment();
         Call.Builder call = Call.newBuilder();
         call.getRequestBuilder()
                 .setGroupId(groupId)
@@ -65,7 +75,7 @@ public final class UploadCollector {
             if (response.hasError()) {
                 onFinished.run();
             } else {
-                context.replicas().withReplica(groupId, replica -> collectUploads(replica, onFinished));
+                replicas.withReplica(groupId, replica -> collectUploads(replica, onFinished));
             }
         });
     }

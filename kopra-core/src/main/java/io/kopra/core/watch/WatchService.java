@@ -10,10 +10,12 @@ import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.read.CurrentReads;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.PendingCall;
+import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -26,7 +28,9 @@ public final class WatchService {
 
     private static final String NO_MAJORITY_MESSAGE = "The node cannot reach a majority of the group's voters";
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
     private final LeaseHolder leases;
     private final CurrentReads currentReads;
     private final Repairer repairer;
@@ -35,21 +39,29 @@ public final class WatchService {
     private long quotaResetNanos;
     private long checkedMapVersion;
 
-    public WatchService(NodeContext context, LeaseHolder leases, CurrentReads currentReads, Repairer repairer) {
-        this.context = context;
+    public WatchService(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            ReplicaLog replicaLog,
+            LeaseHolder leases,
+            CurrentReads currentReads,
+            Repairer repairer) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
         this.leases = leases;
         this.currentReads = currentReads;
         this.repairer = repairer;
-        NodeSettings.Capacity capacity = context.runtime().settings().capacity();
+        NodeSettings.Capacity capacity = runtime.settings().capacity();
         history = new ChangeHistory(
-                capacity.watchHistoryBytes(), context.runtime().environment().random());
+                capacity.watchHistoryBytes(), runtime.environment().random());
         registry = new WatchRegistry(history, Math.max(MIN_WATCH_LIMIT, capacity.maxCachedGroups() / 2));
-        context.replicaLog()
-                .addCommitListener((replica, entry) -> replica.setHistoryOffset(registry.handleCommit(
-                        replica.getGroupId(),
-                        context.getClientPosition(replica),
-                        replica.getHistoryOffset(),
-                        entry.getEffects())));
+        replicaLog.addCommitListener((replica, entry) -> replica.setHistoryOffset(registry.handleCommit(
+                replica.getGroupId(),
+                localVoter.getClientPosition(replica),
+                replica.getHistoryOffset(),
+                entry.getEffects())));
     }
 
     public void serveWatch(Replica replica, VoterSet voters, PendingCall call) {
@@ -57,7 +69,7 @@ public final class WatchService {
             CallTable.failWithoutMajority(call, voters);
             return;
         }
-        if (call.getRequest().getWatch().getAfterPosition() > context.getClientPosition(replica)) {
+        if (call.getRequest().getWatch().getAfterPosition() > localVoter.getClientPosition(replica)) {
             // Either this replica lags, or the position is not one of this log.
             currentReads.awaitCurrent(replica, voters, call, () -> startWatch(replica, voters, call));
         } else {
@@ -68,14 +80,14 @@ public final class WatchService {
     private void startWatch(Replica replica, VoterSet voters, PendingCall call) {
         WatchRequest request = call.getRequest().getWatch();
         long afterPosition = request.getAfterPosition();
-        long position = context.getClientPosition(replica);
+        long position = localVoter.getClientPosition(replica);
         if (afterPosition > position) {
             call.sendError(
                     ErrorCode.POSITION_TOO_OLD,
                     "after_position is %d, but the group is at position %d".formatted(afterPosition, position));
             return;
         }
-        long offset = context.getPositionOffset(replica);
+        long offset = localVoter.getPositionOffset(replica);
         long deletionPosition = offset + replica.getState().getLastDeletion().getLogPosition();
         if (!request.getIsPositionsOnly() && Math.max(afterPosition, offset) + 1 < deletionPosition) {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
@@ -86,8 +98,7 @@ public final class WatchService {
         if (isBehind(replica, afterPosition - offset) || !leases.hasProcessedLists(voters)) {
             // Here, "no change" would hide commits for as long as the replica stays behind.
             deadlineNanos = Math.min(
-                    deadlineNanos,
-                    context.getNowNanos() + context.getIntervals().leaseNanos());
+                    deadlineNanos, runtime.getNowNanos() + runtime.intervals().leaseNanos());
             onResponse = requireProgress(afterPosition, onResponse);
         }
         WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(offset + 1, position, replica.getHistoryOffset());
@@ -98,22 +109,21 @@ public final class WatchService {
     /** Sends what the replica's watches have collected, and repairs it ahead of unwatched groups. */
     public void advanceWatches(Replica replica) {
         if (registry.isWatched(replica.getGroupId())) {
-            registry.handleCommitPosition(replica.getGroupId(), context.getClientPosition(replica));
+            registry.handleCommitPosition(replica.getGroupId(), localVoter.getClientPosition(replica));
             repairIfBehind(replica);
-            registry.sendResponses(context.getNowNanos());
+            registry.sendResponses(runtime.getNowNanos());
         }
     }
 
     /** Called once per tick. It visits the watches that do not time out only after a new map, or without a majority. */
     public void expireWatches() {
-        if (context.getNowNanos() >= quotaResetNanos) {
-            quotaResetNanos = context.getNowNanos() + QUOTA_INTERVAL_NANOS;
+        if (runtime.getNowNanos() >= quotaResetNanos) {
+            quotaResetNanos = runtime.getNowNanos() + QUOTA_INTERVAL_NANOS;
             history.resetQuotas();
         }
         if (registry.getWatchCount() == 0) {
             return;
         }
-        Topology topology = context.topology();
         if (topology.getShardMap().getVersion() != checkedMapVersion) {
             checkedMapVersion = topology.getShardMap().getVersion();
             registry.failWatches(
@@ -131,11 +141,11 @@ public final class WatchService {
                     NO_MAJORITY_MESSAGE);
         }
         // Responding before the deadline lets the caller tell an idle group from a dead node.
-        registry.sendResponses(context.getNowNanos() + context.getIntervals().getTickNanos());
+        registry.sendResponses(runtime.getNowNanos() + runtime.intervals().getTickNanos());
     }
 
     private void repairIfBehind(Replica replica) {
-        if (isBehind(replica, replica.getCommitPosition()) && !context.isDiskFull()) {
+        if (isBehind(replica, replica.getCommitPosition()) && !runtime.isDiskFull()) {
             repairer.repairReplica(replica);
         }
     }

@@ -2,11 +2,12 @@ package io.kopra.core.write;
 
 import io.kopra.api.proto.Response;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,7 +28,8 @@ final class TurnQueue {
     /** {@code refusal} is valid once {@code logPosition} has committed. */
     record Waiter(PendingCall call, Response refusal, long logPosition) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
     private final List<Waiter> waiters = new ArrayList<>();
     private int lastSite;
     /** Nonzero during a turn. */
@@ -38,8 +40,9 @@ final class TurnQueue {
     private long nextTurnNanos;
     private boolean hasOtherWrites;
 
-    TurnQueue(NodeContext context) {
-        this.context = context;
+    TurnQueue(NodeRuntime runtime, LocalVoter localVoter) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
     }
 
     /** Returns false if too many transactions of the call's site wait already. */
@@ -76,7 +79,7 @@ final class TurnQueue {
     }
 
     private void finishTurn() {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         // At least one run of writes goes between two turns, even if this time has passed by then.
         nextTurnNanos = nowNanos + (hasOtherWrites ? nowNanos - pauseStartNanos : 0);
         turnId = 0;
@@ -88,7 +91,7 @@ final class TurnQueue {
      * for the tail before one.
      */
     boolean advanceTurns(Replica replica, VoterSet voters, boolean hasWaitingWrites) {
-        long nowNanos = context.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         if (turnId != 0 && nowNanos >= turnEndNanos) {
             finishTurn();
         }
@@ -119,7 +122,7 @@ final class TurnQueue {
         for (Waiter waiter : List.copyOf(waiters)) {
             PendingCall.Origin origin = waiter.call().getOrigin();
             long neededNanos = computeTurnNanos(voters, origin.site()) / 2;
-            if (origin.deadlineNanos() - context.getNowNanos() < neededNanos
+            if (origin.deadlineNanos() - runtime.getNowNanos() < neededNanos
                     && waiter.logPosition() <= replica.getCommitPosition()) {
                 waiter.call().sendResponse(waiter.refusal());
             }
@@ -128,8 +131,8 @@ final class TurnQueue {
     }
 
     private long computeTurnNanos(VoterSet voters, int site) {
-        long roundTripNanos = voters.getRoundTripMicros(context.getSite(), site) * 1000L;
-        Intervals intervals = context.getIntervals();
+        long roundTripNanos = voters.getRoundTripMicros(localVoter.getSite(), site) * 1000L;
+        Intervals intervals = runtime.intervals();
         return Math.min(TURN_ROUND_TRIPS * roundTripNanos + intervals.getTickNanos() / 2, intervals.getSettleNanos());
     }
 
@@ -141,10 +144,10 @@ final class TurnQueue {
                         waiter -> Math.floorMod(waiter.call().getOrigin().site() - lastSite - 1, siteCount)));
         waiters.remove(next);
         lastSite = next.call().getOrigin().site();
-        turnId = context.runtime().environment().random().nextLong(1, Long.MAX_VALUE);
-        turnEndNanos = context.getNowNanos() + computeTurnNanos(voters, lastSite);
-        context.countEvent(EventCounts.Event.TURNS);
-        Response.Builder refusal = next.refusal().toBuilder().setPosition(context.getClientPosition(replica));
+        turnId = runtime.environment().random().nextLong(1, Long.MAX_VALUE);
+        turnEndNanos = runtime.getNowNanos() + computeTurnNanos(voters, lastSite);
+        runtime.countEvent(EventCounts.Event.TURNS);
+        Response.Builder refusal = next.refusal().toBuilder().setPosition(localVoter.getClientPosition(replica));
         refusal.getErrorBuilder().setTurnId(turnId);
         next.call().sendResponse(refusal.build());
     }

@@ -6,6 +6,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Workers;
@@ -23,14 +24,17 @@ import io.kopra.core.proto.Placement;
 import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.ActiveGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.LoadSampler;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.BackupCuts;
 import io.kopra.core.transaction.EvaluationContext;
 import io.kopra.core.transaction.Evaluator;
@@ -52,7 +56,11 @@ public final class WritePipeline {
     /** No entry is added to a tail of this size. That bounds the size of a Promise and of a resent Accept. */
     private static final int MAX_TAIL_BYTES = 8 << 20;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
     private final Elections elections;
     private final Replicator replicator;
     private final CurrentReads currentReads;
@@ -65,14 +73,22 @@ public final class WritePipeline {
     private final LoadSampler conflictSampler = new LoadSampler();
 
     public WritePipeline(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            BatchWriter batches,
+            ReplicaCache replicas,
             Elections elections,
             Replicator replicator,
             CurrentReads currentReads,
             PlacementPolicy policy,
             Evaluator evaluator,
             OutboxDispatcher outboxes) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.batches = batches;
+        this.replicas = replicas;
         this.elections = elections;
         this.replicator = replicator;
         this.currentReads = currentReads;
@@ -80,12 +96,11 @@ public final class WritePipeline {
         this.evaluator = evaluator;
         this.outboxes = outboxes;
         largeWrites = new LargeWrites(
-                JobQueue.createForLargeJobs("large writes", context.runtime()),
-                context.runtime().timers(),
-                context.runtime().events(),
-                context.runtime().environment().clock());
-        crashSuspicion = new CrashSuspicion(
-                context.topology(), context.runtime().environment().clock(), context.incarnation() > 1);
+                JobQueue.createForLargeJobs("large writes", runtime),
+                runtime.timers(),
+                runtime.events(),
+                runtime.environment().clock());
+        crashSuspicion = new CrashSuspicion(topology, runtime.environment().clock(), localVoter.incarnation() > 1);
     }
 
     /** Queues a write for a group that this node should lead, and starts an election if it does not. */
@@ -93,7 +108,7 @@ public final class WritePipeline {
         WriteQueue queue = queues.findState(replica);
         if (queue == null) {
             if (replicator.getWriteWindow().isFull(queues.getGroupCount())) {
-                context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+                runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
                 call.refuseForNodeOverload("The voters cannot keep up with this leader's writes");
                 return;
             }
@@ -104,10 +119,10 @@ public final class WritePipeline {
         if (queue.turns != null && queue.turns.tryFinishTurn(call)) {
             queue.waitingCalls.addFirst(call);
         } else if (queue.waitingCalls.size() >= MAX_WAITING_CALLS) {
-            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+            runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             call.sendError(ErrorCode.OVERLOADED, "%d writes already wait for the group".formatted(MAX_WAITING_CALLS));
-        } else if (context.batches().isBacklogged()) {
-            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+        } else if (batches.isBacklogged()) {
+            runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             call.refuseForNodeOverload("The leader's disk cannot keep up");
         } else {
             queue.waitingCalls.add(call);
@@ -144,7 +159,7 @@ public final class WritePipeline {
             queue.abandonWrites();
             return;
         }
-        VoterSet voters = context.getVoters(replica);
+        VoterSet voters = localVoter.getVoters(replica);
         if (queue.job != null && queue.job.isFinished) {
             queue.largeCall = queue.job.getLargeCall();
             proposeResults(replica, queue, queue.job, queue.job.getResults());
@@ -160,14 +175,12 @@ public final class WritePipeline {
     }
 
     private boolean isLeadingIn(Replica replica, Ballot ballot) {
-        return context.isLeading(replica) && Ballots.isSame(ballot, replica.getPromisedBallot());
+        return localVoter.isLeading(replica) && Ballots.isSame(ballot, replica.getPromisedBallot());
     }
 
     private void startJob(Replica replica, VoterSet voters, WriteQueue queue) {
         // While a majority is in doubt, writes wait. They can then be refused, instead of being left undecided.
-        if (queue.waitingCalls.isEmpty()
-                || !voters.hasResponsiveMajority()
-                || context.batches().isBacklogged()) {
+        if (queue.waitingCalls.isEmpty() || !voters.hasResponsiveMajority() || batches.isBacklogged()) {
             return;
         }
         long maxBytes = MAX_TAIL_BYTES - replicator.getTailBytes(replica);
@@ -185,17 +198,16 @@ public final class WritePipeline {
         Placement placement = takeInputs(replica, voters, queue, permit.isHeld(), inputs);
         if (inputs.isEmpty()) {
             if (permit.isHeld()) {
-                context.runtime().timers().scheduleAfter(0, permit::release);
+                runtime.timers().scheduleAfter(0, permit::release);
             }
             return;
         }
         RowOverlay overlay = prepareOverlay(replica, queue);
-        RowView rows = new RowView(
-                context.runtime().environment().storage().acquireSnapshot(), replica.getGroupKey(), overlay);
-        long wallMillis = context.runtime().environment().clock().getWallMillis();
+        RowView rows = new RowView(runtime.environment().storage().acquireSnapshot(), replica.getGroupKey(), overlay);
+        long wallMillis = runtime.environment().clock().getWallMillis();
         EvaluationContext start = new EvaluationContext(
                 replica.getLastPosition(),
-                context.getShardOffset(replica),
+                localVoter.getShardOffset(replica),
                 createState(replica, placement),
                 rows,
                 wallMillis);
@@ -223,7 +235,7 @@ public final class WritePipeline {
 
     /** An abandoned job may never finish. The release starts other groups' jobs, so it must not nest in this group's step. */
     private void releasePermitLater(EvaluationJob job) {
-        context.runtime().timers().scheduleAfter(0, job::releasePermit);
+        runtime.timers().scheduleAfter(0, job::releasePermit);
     }
 
     private void submitJob(Replica replica, EvaluationJob job) {
@@ -231,11 +243,11 @@ public final class WritePipeline {
             job.isFinished = true;
             largeWrites.finishJob(job.getInputs().getFirst().call().getCall(), job::releasePermit);
             if (replica.isPinned()) {
-                context.replicas().markChanged(replica);
+                replicas.markChanged(replica);
             }
         };
-        Workers workers = context.runtime().environment().workers();
-        Clock clock = context.runtime().environment().clock();
+        Workers workers = runtime.environment().workers();
+        Clock clock = runtime.environment().clock();
         Supplier<EvaluationJob> evaluation = () -> job.evaluateCalls(clock.getThreadClock());
         if (job.isShort()) {
             workers.submitShortJob(evaluation, onFinished);
@@ -251,7 +263,7 @@ public final class WritePipeline {
             WriteQueue queue,
             boolean hasLargePermit,
             List<EvaluationJob.Input> inputs) {
-        boolean hasSpace = !context.isDiskFull() && voters.hasWritableMajority(false);
+        boolean hasSpace = !runtime.isDiskFull() && voters.hasWritableMajority(false);
         while (!queue.waitingCalls.isEmpty() && inputs.size() < MAX_CALLS_PER_JOB) {
             PendingCall call = queue.waitingCalls.element();
             CommitRequest commit = call.getRequest().getCommit();
@@ -313,16 +325,15 @@ public final class WritePipeline {
                             .build()));
         }
         queue.replies.add(new WriteQueue.Reply(call, Response.getDefaultInstance(), replica.getLastPosition(), true));
-        context.replicas().markChanged(replica);
+        replicas.markChanged(replica);
     }
 
     private GroupState createState(Replica replica, Placement placement) {
         GroupState state = BackupCuts.adoptBackupState(
                 replica.getStateAt(replica.getLastPosition()),
                 replica.getLastPosition(),
-                context.topology().getShardMap().getBackup());
-        int recoveryCount =
-                context.topology().getShardMap().getShards(replica.getShard()).getRecoveryCount();
+                topology.getShardMap().getBackup());
+        int recoveryCount = topology.getShardMap().getShards(replica.getShard()).getRecoveryCount();
         return state.getPlacement().equals(placement) && state.getRecoveryCount() == recoveryCount
                 ? state
                 : state.toBuilder()
@@ -382,7 +393,7 @@ public final class WritePipeline {
             return false;
         }
         if (queue.turns == null) {
-            queue.turns = new TurnQueue(context);
+            queue.turns = new TurnQueue(runtime, localVoter);
         }
         return queue.turns.tryAddWaiter(call, response, logPosition);
     }
@@ -408,7 +419,7 @@ public final class WritePipeline {
 
     /** Abandons overdue procedures, and resumes the groups that wait for time or for the disk. Called once per tick. */
     public void retryWrites() {
-        conflictSampler.rotateWindowIfDue(context.getNowNanos());
+        conflictSampler.rotateWindowIfDue(runtime.getNowNanos());
         crashSuspicion.observePeers();
         largeWrites.updateWriteRate();
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
@@ -417,14 +428,14 @@ public final class WritePipeline {
             if (job != null && !job.isFinished && queue.ballot != null && isLeadingIn(replica, queue.ballot)) {
                 abandonIfOverdue(replica, queue, job);
             }
-            context.replicas().markChanged(replica);
+            replicas.markChanged(replica);
         });
     }
 
     private void abandonIfOverdue(Replica replica, WriteQueue queue, EvaluationJob job) {
-        Duration timeout = context.runtime().settings().timing().procedureTimeout();
+        Duration timeout = runtime.settings().timing().procedureTimeout();
         EvaluationJob.OverdueInput input =
-                job.findOverdueInput(context.runtime().intervals().getTickNanos(), timeout.toNanos());
+                job.findOverdueInput(runtime.intervals().getTickNanos(), timeout.toNanos());
         if (input == null) {
             return;
         }
@@ -434,7 +445,7 @@ public final class WritePipeline {
         proposeResults(replica, queue, job, job.getResults().subList(0, input.index()));
         PendingCall call = queue.waitingCalls.remove();
         if (input.isStalled()) {
-            context.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+            runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             call.refuseForNodeOverload("The write made no progress on the leader for %d ms"
                     .formatted(EvaluationTimer.STALL_FACTOR * timeout.toMillis()));
         } else {

@@ -2,6 +2,7 @@ package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
@@ -14,12 +15,14 @@ import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PulledGroup;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -92,7 +95,11 @@ final class CopyPage {
 
     private static final int NO_SOURCE = -1;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
     private final List<Listing> listings;
     private final Map<String, Group> groups = new LinkedHashMap<>();
     private final ByteString nextKey;
@@ -104,8 +111,20 @@ final class CopyPage {
      * @param earlierStablePositions for each group whose rows this page may give up. Sources list at different
      *     times, so only a position that was stable before all of these listings shows that a group's rows are lost.
      */
-    CopyPage(NodeContext context, int shard, List<Listing> listings, Map<String, Long> earlierStablePositions) {
-        this.context = context;
+    CopyPage(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            int shard,
+            List<Listing> listings,
+            Map<String, Long> earlierStablePositions) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
         this.listings = listings;
         Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
         nextKey = listings.stream()
@@ -155,7 +174,7 @@ final class CopyPage {
                 onLoaded.run();
             }
         };
-        groups.forEach((groupId, group) -> context.replicas().withReplica(groupId, replica -> {
+        groups.forEach((groupId, group) -> replicas.withReplica(groupId, replica -> {
             if (!isReleased) {
                 replica.addPin();
                 group.replica = replica;
@@ -176,7 +195,7 @@ final class CopyPage {
 
     void applyRecord(GroupRecord record) {
         Group group = Objects.requireNonNull(groups.get(record.getGroupId()));
-        context.replicaLog().logRecord(group.getReplica(), record.toBuilder());
+        replicaLog.logRecord(group.getReplica(), record.toBuilder());
     }
 
     /** Returns the next groups to pull, all from one source, or null if no source has anything that is missing here. */
@@ -240,8 +259,8 @@ final class CopyPage {
             }
         }
         boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
-                && SiteSets.contains(context.topology().getStorageSites(), context.getSite());
-        return mayBeDemoted || Placements.isRowSite(placement, context.getSite());
+                && SiteSets.contains(topology.getStorageSites(), topology.getSite());
+        return mayBeDemoted || Placements.isRowSite(placement, topology.getSite());
     }
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
@@ -260,7 +279,7 @@ final class CopyPage {
         for (Group group : groups.values()) {
             Replica replica = group.getReplica();
             completeReplica(group, replica);
-            int heldSites = SiteSets.of(context.getSite());
+            int heldSites = SiteSets.of(topology.getSite());
             for (int index = 0; index < listings.size(); index++) {
                 int site = listings.get(index).source().getSite();
                 GroupHeader header = group.headers[index];
@@ -269,35 +288,34 @@ final class CopyPage {
                     heldSites |= SiteSets.of(site);
                 }
             }
-            if (replica.getLastPosition() > 0
-                    && SiteSets.countSites(heldSites) < context.topology().getSiteCount()) {
+            if (replica.getLastPosition() > 0 && SiteSets.countSites(heldSites) < topology.getSiteCount()) {
                 // Peers compare only batches with records against a restarted disk, and their cursors will name this
                 // one.
-                context.replicaLog().logRecord(replica, GroupRecord.newBuilder());
+                replicaLog.logRecord(replica, GroupRecord.newBuilder());
                 changeLog.addCopiedGroup(replica, heldSites);
             }
         }
-        context.runtime().events().countEvents(EventCounts.Event.COPIED_GROUPS, groups.size());
+        runtime.events().countEvents(EventCounts.Event.COPIED_GROUPS, groups.size());
     }
 
     private void completeReplica(Group group, Replica replica) {
-        ReplicaLog log = context.replicaLog();
+        ReplicaLog log = replicaLog;
         for (GroupHeader header : group.headers) {
             log.logPromiseIfHigher(replica, ReplicaCodec.getPromisedBallot(header));
         }
         // This process led the group before it lost the shard, or a run that the disk has lost did under the same or a
         // later incarnation. Either may have proposed entries that no source holds.
-        if (replica.getAcceptedBallot().getMemberId() == context.topology().getMemberId()
-                && replica.getAcceptedBallot().getIncarnation() >= context.incarnation()) {
+        if (replica.getAcceptedBallot().getMemberId() == topology.getMemberId()
+                && replica.getAcceptedBallot().getIncarnation() >= localVoter.incarnation()) {
             log.logPromiseIfHigher(
-                    replica, context.createBallot(replica.getAcceptedBallot().getRound() + 1, 0));
+                    replica, localVoter.createBallot(replica.getAcceptedBallot().getRound() + 1, 0));
         }
         if (group.getStablePosition() > replica.getStablePosition()) {
             log.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
         }
         // A group that lacks rows and is not lost gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {
-            context.countEvent(EventCounts.Event.EMPTIED_GROUPS);
+            runtime.countEvent(EventCounts.Event.EMPTIED_GROUPS);
             GroupState.Builder state =
                     replica.getState().toBuilder().clearOutboxMessageCount().clearDeadLetterCount();
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));

@@ -3,6 +3,7 @@ package io.kopra.core.membership.copy;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
@@ -20,11 +21,16 @@ import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaImage;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -60,7 +66,12 @@ public final class CopySource {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
+    private final ShardTerms terms;
     private final MembershipSender sender;
     private final long maxLeaseNanos;
     private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
@@ -70,16 +81,27 @@ public final class CopySource {
     private long lastStreamId;
 
     public CopySource(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
             MembershipSender sender,
             long maxLeaseNanos,
             Supplier<ResyncSummary.Builder> summaryFactory) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.batches = batches;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
+        this.terms = terms;
         this.sender = sender;
         this.maxLeaseNanos = maxLeaseNanos;
-        checkpoints = new HeaderCheckpoints(context);
-        summaries = new ResyncSummaries(context, sender, checkpoints, summaryFactory);
-        lastStreamId = (long) context.incarnation() << 40;
+        checkpoints = new HeaderCheckpoints(topology, replicas);
+        summaries = new ResyncSummaries(runtime, topology, terms, sender, checkpoints, summaryFactory);
+        lastStreamId = (long) localVoter.incarnation() << 40;
     }
 
     public void handleSummaryRequest(int memberId, ResyncScope scope) {
@@ -103,38 +125,37 @@ public final class CopySource {
         Shard shard = getShard(request);
         boolean isJoinCurrent =
                 ShardRecords.getJoinEpoch(shard, joiner.getSite(), joiner.getMemberId()) == request.getJoinEpoch();
-        return (request.hasResyncScope() || (isJoinCurrent && context.topology().isDiskVerified()))
+        return (request.hasResyncScope() || (isJoinCurrent && topology.isDiskVerified()))
                 && shard.getEpoch() >= request.getMinEpoch()
-                && ShardRecords.streamCopySourceIds(shard)
-                        .anyMatch(memberId -> memberId == context.topology().getMemberId());
+                && ShardRecords.streamCopySourceIds(shard).anyMatch(memberId -> memberId == topology.getMemberId());
     }
 
     private Shard getShard(CopyRequest request) {
-        return context.topology().getShardMap().getShards(request.getShard());
+        return topology.getShardMap().getShards(request.getShard());
     }
 
     private void listHeaders(Member joiner, CopyRequest request) {
-        boolean isDiskVerified = context.topology().isDiskVerified();
-        context.runtime().queryStore(snapshot -> readHeaders(snapshot, request), page -> {
+        boolean isDiskVerified = topology.isDiskVerified();
+        runtime.queryStore(snapshot -> readHeaders(snapshot, request), page -> {
             if (!isSourceFor(joiner, request)) {
                 return;
             }
             boolean isDurable = true;
             for (ListedHeader.Builder listed : page.getHeadersBuilderList()) {
-                Replica cached = context.replicas().findReplica(listed.getGroupId());
+                Replica cached = replicas.findReplica(listed.getGroupId());
                 if (cached != null) {
                     listed.setHeader(ReplicaCodec.createHeader(cached, 0));
-                    isDurable &= context.replicaLog().isDurable(cached);
+                    isDurable &= replicaLog.isDurable(cached);
                 }
             }
             CopyReply.Builder reply = createReply(request)
                     .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos)
                             .setIsDiskVerified(isDiskVerified)
-                            .setTerms(context.terms().getTable()));
+                            .setTerms(terms.getTable()));
             if (isDurable) {
                 sendReply(joiner.getMemberId(), reply);
             } else {
-                context.batches().runAfterLazySync(() -> sendReply(joiner.getMemberId(), reply));
+                batches.runAfterLazySync(() -> sendReply(joiner.getMemberId(), reply));
             }
         });
     }
@@ -185,13 +206,13 @@ public final class CopySource {
     private CopyStream openStream(int shard, PullGroups pull) {
         Map<String, ReplicaImage> cachedImages = new HashMap<>();
         for (PulledGroup group : pull.getGroupsList()) {
-            Replica cached = context.replicas().findReplica(group.getGroupId());
+            Replica cached = replicas.findReplica(group.getGroupId());
             if (cached != null) {
                 cachedImages.put(group.getGroupId(), new ReplicaImage(cached));
             }
         }
-        StoreSnapshot snapshot = context.runtime().environment().storage().acquireSnapshot();
-        int site = context.getSite();
+        StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot();
+        int site = topology.getSite();
         return new CopyStream(
                 snapshot,
                 pull.getGroupsList(),
@@ -203,26 +224,23 @@ public final class CopySource {
     private void readChunk(StreamKey key, OpenStream stream, CopyRequest request) {
         PullGroups pull = request.getPullGroups();
         stream.lastChunk = null;
-        context.runtime()
-                .environment()
-                .workers()
-                .submitJob(() -> stream.records.readChunk(pull.getMaxBytes()), chunk -> {
-                    stream.lastChunk = chunk.setStreamId(stream.streamId)
-                            .setChunkIndex(pull.getChunkIndex())
-                            .build();
-                    stream.lastRequestNanos = context.getNowNanos();
-                    sendReply(key.memberId(), createReply(request).setChunk(stream.lastChunk));
-                    if (chunk.getIsLast()) {
-                        streams.remove(key);
-                        stream.records.close();
-                    }
-                });
+        runtime.environment().workers().submitJob(() -> stream.records.readChunk(pull.getMaxBytes()), chunk -> {
+            stream.lastChunk = chunk.setStreamId(stream.streamId)
+                    .setChunkIndex(pull.getChunkIndex())
+                    .build();
+            stream.lastRequestNanos = runtime.getNowNanos();
+            sendReply(key.memberId(), createReply(request).setChunk(stream.lastChunk));
+            if (chunk.getIsLast()) {
+                streams.remove(key);
+                stream.records.close();
+            }
+        });
     }
 
     /** Closes the streams whose receiver has stopped asking. Called once per tick. */
     public void expireStreams() {
-        long cutoffNanos = context.getNowNanos()
-                - STREAM_TIMEOUT_LEASES * context.getIntervals().leaseNanos();
+        long cutoffNanos = runtime.getNowNanos()
+                - STREAM_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
         streams.values().removeIf(stream -> {
             boolean isExpired = stream.lastChunk != null && stream.lastRequestNanos < cutoffNanos;
             if (isExpired) {

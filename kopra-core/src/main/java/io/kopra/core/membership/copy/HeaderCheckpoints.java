@@ -1,7 +1,8 @@
 package io.kopra.core.membership.copy;
 
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.proto.ResyncScope;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.ReplicaCache;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,8 @@ final class HeaderCheckpoints {
     /** The state of this node when a checkpoint started. */
     private record Checkpoint(long index, long mapVersion, boolean isDiskVerified) {}
 
-    private final NodeContext context;
+    private final Topology topology;
+    private final ReplicaCache replicas;
 
     /** For each incarnation that resyncs, the first checkpoint that started after its first request. */
     private final LinkedHashMap<Long, Long> minIndexesByRunId = new LinkedHashMap<>();
@@ -26,8 +28,9 @@ final class HeaderCheckpoints {
     private Checkpoint stored = new Checkpoint(0, 0, false);
     private long startedCount;
 
-    HeaderCheckpoints(NodeContext context) {
-        this.context = context;
+    HeaderCheckpoints(Topology topology, ReplicaCache replicas) {
+        this.topology = topology;
+        this.replicas = replicas;
     }
 
     /**
@@ -38,7 +41,7 @@ final class HeaderCheckpoints {
         long minIndex = scope.getRunId() == 0 ? 0 : registerResync(scope.getRunId());
         if (stored.index() >= minIndex
                 && stored.mapVersion() >= minMapVersion
-                && stored.isDiskVerified() == context.topology().isDiskVerified()) {
+                && stored.isDiskVerified() == topology.isDiskVerified()) {
             return false;
         }
         if (waitingRequests.isEmpty()) {
@@ -58,11 +61,9 @@ final class HeaderCheckpoints {
     }
 
     private void startCheckpoint() {
-        Checkpoint checkpoint = new Checkpoint(
-                ++startedCount,
-                context.topology().getShardMap().getVersion(),
-                context.topology().isDiskVerified());
-        context.replicas().storeAllReplicas(() -> {
+        Checkpoint checkpoint =
+                new Checkpoint(++startedCount, topology.getShardMap().getVersion(), topology.isDiskVerified());
+        replicas.storeAllReplicas(() -> {
             stored = checkpoint;
             List<Runnable> requests = waitingRequests;
             waitingRequests = new ArrayList<>();

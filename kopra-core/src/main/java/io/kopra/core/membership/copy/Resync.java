@@ -1,6 +1,7 @@
 package io.kopra.core.membership.copy;
 
 import io.kopra.api.proto.Shard;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MembershipMessage;
@@ -8,7 +9,7 @@ import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ResyncBaseline;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.ShardTerms;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,8 @@ import java.util.stream.IntStream;
 public final class Resync {
     private record Summary(BitSet shards, long shardMapVersion, boolean isDiskVerified) {}
 
-    private final NodeContext context;
+    private final Topology topology;
+    private final ShardTerms terms;
     private final MembershipSender sender;
     private final ShardCopier copier;
     private final ResyncBaseline baseline;
@@ -38,20 +40,22 @@ public final class Resync {
 
     /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
     public Resync(
-            NodeContext context,
+            Topology topology,
+            ShardTerms terms,
             MembershipSender sender,
             ShardCopier copier,
             NodeRecord nodeRecord,
             IntPredicate isExempt) {
-        this.context = context;
+        this.topology = topology;
+        this.terms = terms;
         this.sender = sender;
         this.copier = copier;
         this.isExempt = isExempt;
         baseline = nodeRecord.getResyncBaseline();
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
         runId = nodeRecord.getRunsList().getLast().getRunId();
-        unfinishedShards = ShardRecords.findReliedOnShards(
-                context.topology().getShardMap(), nodeRecord, copier.getCopiedJoinEpochs());
+        unfinishedShards =
+                ShardRecords.findReliedOnShards(topology.getShardMap(), nodeRecord, copier.getCopiedJoinEpochs());
         unsummarizedShards = (BitSet) unfinishedShards.clone();
     }
 
@@ -74,7 +78,7 @@ public final class Resync {
 
     public void handleSummary(int memberId, ResyncSummary summary) {
         if (summary.getRunId() == runId) {
-            context.terms().mergeTerms(summary.getTerms());
+            terms.mergeTerms(summary.getTerms());
             summariesByMemberId.put(
                     memberId,
                     new Summary(
@@ -87,10 +91,10 @@ public final class Resync {
 
     /** Finishes or queues each shard that has enough summaries, and forgets those that have moved away. */
     public void reviewShards() {
-        int ownId = context.topology().getMemberId();
+        int ownId = topology.getMemberId();
         for (int shard : unfinishedShards.stream().toArray()) {
             Shard record = getRecord(shard);
-            if (!ShardRecords.isStoredBy(record, context.getSite(), ownId)) {
+            if (!ShardRecords.isStoredBy(record, topology.getSite(), ownId)) {
                 copier.removeCopy(shard);
                 finishShard(shard);
             } else if (unsummarizedShards.get(shard)
@@ -129,7 +133,7 @@ public final class Resync {
     /** Returns the other members that hold their site's votes in the shard, without the exempt ones that are silent. */
     IntStream streamSourceIds(int shard) {
         return ShardRecords.streamSourceIds(getRecord(shard))
-                .filter(memberId -> memberId != context.topology().getMemberId())
+                .filter(memberId -> memberId != topology.getMemberId())
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
     }
 
@@ -146,7 +150,7 @@ public final class Resync {
 
     /** Only a peer has to confirm that its WAL still reaches the cursor, so any other member lists all its groups. */
     private ResyncScope.Builder createScope(int sourceId) {
-        long cursor = context.topology().findPeer(sourceId) == null ? 0 : baseline.getCursorsOrDefault(sourceId, 0);
+        long cursor = topology.findPeer(sourceId) == null ? 0 : baseline.getCursorsOrDefault(sourceId, 0);
         return ResyncScope.newBuilder()
                 .setRunId(runId)
                 .setCursor(baseline.getHoldsAllSentVotes() ? Long.MAX_VALUE : cursor);
@@ -155,9 +159,9 @@ public final class Resync {
     void finishShard(int shard) {
         unsummarizedShards.clear(shard);
         unfinishedShards.clear(shard);
-        context.terms().renewHeldTerms(shard);
+        terms.renewHeldTerms(shard);
         if (isFinished()) {
-            context.terms().saveTerms();
+            terms.saveTerms();
         }
     }
 
@@ -180,6 +184,6 @@ public final class Resync {
     }
 
     private Shard getRecord(int shard) {
-        return context.topology().getShardMap().getShards(shard);
+        return topology.getShardMap().getShards(shard);
     }
 }

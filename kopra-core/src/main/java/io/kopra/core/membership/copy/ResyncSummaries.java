@@ -1,6 +1,7 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
@@ -9,8 +10,9 @@ import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,18 +35,24 @@ final class ResyncSummaries {
         }
     }
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final ShardTerms terms;
     private final MembershipSender sender;
     private final HeaderCheckpoints checkpoints;
     private final Supplier<ResyncSummary.Builder> summaryFactory;
     private final Map<Integer, HeaderScan> scansByMemberId = new HashMap<>();
 
     ResyncSummaries(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            ShardTerms terms,
             MembershipSender sender,
             HeaderCheckpoints checkpoints,
             Supplier<ResyncSummary.Builder> summaryFactory) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.terms = terms;
         this.sender = sender;
         this.checkpoints = checkpoints;
         this.summaryFactory = summaryFactory;
@@ -61,8 +69,8 @@ final class ResyncSummaries {
     }
 
     void handleRequest(int memberId, ResyncScope scope) {
-        long mapVersion = context.topology().getShardMap().getVersion();
-        boolean isDiskVerified = context.topology().isDiskVerified();
+        long mapVersion = topology.getShardMap().getVersion();
+        boolean isDiskVerified = topology.isDiskVerified();
         HeaderScan scan = scansByMemberId.get(memberId);
         if (scan != null && !scan.isFinished) {
             return;
@@ -76,7 +84,7 @@ final class ResyncSummaries {
                             .get()
                             .setRunId(scope.getRunId())
                             .setShardMapVersion(mapVersion)
-                            .setTerms(context.terms().getTable())
+                            .setTerms(terms.getTable())
                             .setIsDiskVerified(isDiskVerified));
             scansByMemberId.put(memberId, scan);
             continueScan(memberId, scan, StoreKeys.createShardKey(0));
@@ -89,10 +97,9 @@ final class ResyncSummaries {
             scan.reply.setShards(ByteString.copyFrom(scan.shards.toByteArray()));
             sendReply(memberId, scan);
         } else {
-            context.runtime()
-                    .queryStore(
-                            snapshot -> scanHeaders(snapshot, scan, startKey),
-                            nextKey -> continueScan(memberId, scan, nextKey));
+            runtime.queryStore(
+                    snapshot -> scanHeaders(snapshot, scan, startKey),
+                    nextKey -> continueScan(memberId, scan, nextKey));
         }
     }
 

@@ -6,18 +6,23 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.ChangeListKind;
-import io.kopra.core.replica.NodeContext;
 import io.kopra.core.replica.RecoveredState;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** Deletes the data of shards whose copy to another node has ended, and the change lists of removed members. */
 public final class ShardCleaner {
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final BatchWriter batches;
+    private final ReplicaLog replicaLog;
 
     /** The shards that may have data here. */
     private final BitSet occupiedShards = new BitSet();
@@ -25,11 +30,19 @@ public final class ShardCleaner {
     private final BitSet releasedShards = new BitSet();
     private int removedMemberCount;
 
-    public ShardCleaner(NodeContext context, RecoveredState recovered) {
-        this.context = context;
+    public ShardCleaner(
+            NodeRuntime runtime,
+            Topology topology,
+            BatchWriter batches,
+            ReplicaLog replicaLog,
+            RecoveredState recovered) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.batches = batches;
+        this.replicaLog = replicaLog;
         recovered.dirtyReplicas().forEach(replica -> occupiedShards.set(replica.getShard()));
         reviewShards();
-        context.runtime().queryStore(ShardCleaner::findOccupiedShards, shards -> {
+        runtime.queryStore(ShardCleaner::findOccupiedShards, shards -> {
             occupiedShards.or(shards);
             reviewShards();
         });
@@ -50,7 +63,6 @@ public final class ShardCleaner {
 
     /** Compares the shards that have data here with the current map. */
     public void reviewShards() {
-        Topology topology = context.topology();
         ShardMap shardMap = topology.getShardMap();
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
             boolean isStored =
@@ -76,11 +88,10 @@ public final class ShardCleaner {
         endIds.add(shardMap.getLastMemberId() + 1);
         for (int endId : endIds) {
             if (firstRemovedId < endId) {
-                context.batches()
-                        .addWrite(new StoreWrite.DeleteRange(
-                                Table.METADATA,
-                                StoreKeys.createChangeListKey(kind, firstRemovedId, 0),
-                                StoreKeys.createChangeListKey(kind, endId, 0)));
+                batches.addWrite(new StoreWrite.DeleteRange(
+                        Table.METADATA,
+                        StoreKeys.createChangeListKey(kind, firstRemovedId, 0),
+                        StoreKeys.createChangeListKey(kind, endId, 0)));
             }
             firstRemovedId = endId + 1;
         }
@@ -89,10 +100,10 @@ public final class ShardCleaner {
     /** Called once per tick. */
     public void dropReleasedShards() {
         if (!releasedShards.isEmpty()) {
-            BitSet droppedShards = context.replicaLog().dropIdleShards(releasedShards);
+            BitSet droppedShards = replicaLog.dropIdleShards(releasedShards);
             releasedShards.andNot(droppedShards);
             occupiedShards.andNot(droppedShards);
-            context.runtime().events().countEvents(EventCounts.Event.DROPPED_SHARDS, droppedShards.cardinality());
+            runtime.events().countEvents(EventCounts.Event.DROPPED_SHARDS, droppedShards.cardinality());
         }
     }
 }

@@ -11,9 +11,14 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +50,13 @@ public final class ShardCopier {
     private record FinishedCopy(
             long joinEpoch, long listedSequence, @Nullable ConfirmedCountdown leaseWait) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
+    private final ShardTerms terms;
     private final ClusterClocks clocks;
     private final MembershipSender sender;
     private final ChangeLog changeLog;
@@ -60,16 +71,28 @@ public final class ShardCopier {
     private long lastRequestId;
 
     public ShardCopier(
-            NodeContext context,
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
             ClusterClocks clocks,
             MembershipSender sender,
             ChangeLog changeLog,
             Map<Integer, Long> recoveredJoinEpochs) {
-        this.context = context;
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.batches = batches;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
+        this.terms = terms;
         this.clocks = clocks;
         this.sender = sender;
         this.changeLog = changeLog;
-        lastRequestId = (long) context.incarnation() << 40;
+        lastRequestId = (long) localVoter.incarnation() << 40;
         copiedJoinEpochs.putAll(recoveredJoinEpochs);
     }
 
@@ -92,18 +115,30 @@ public final class ShardCopier {
         finishedCopies.entrySet().removeIf(copy -> copy.getValue().joinEpoch() != getJoinEpoch(copy.getKey()));
         copiedJoinEpochs.entrySet().removeIf(copy -> copy.getValue() != getJoinEpoch(copy.getKey()));
         waitingCopies.clear();
-        for (int shard = 0; shard < context.topology().getShardMap().getShardsCount(); shard++) {
+        for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
             if (getJoinEpoch(shard) != 0
                     && !copies.containsKey(shard)
                     && !finishedCopies.containsKey(shard)
                     && !copiedJoinEpochs.containsKey(shard)) {
-                waitingCopies.add(new ShardCopy(context, this, shard, getJoinEpoch(shard), null));
+                waitingCopies.add(new ShardCopy(
+                        runtime,
+                        topology,
+                        localVoter,
+                        batches,
+                        replicas,
+                        replicaLog,
+                        terms,
+                        this,
+                        shard,
+                        getJoinEpoch(shard),
+                        null));
             }
         }
     }
 
     void queueResync(int shard, Resync resync) {
-        waitingCopies.add(new ShardCopy(context, this, shard, 0, resync));
+        waitingCopies.add(new ShardCopy(
+                runtime, topology, localVoter, batches, replicas, replicaLog, terms, this, shard, 0, resync));
         startCopies();
     }
 
@@ -132,12 +167,12 @@ public final class ShardCopier {
     }
 
     private void startCopies() {
-        int maxCopyCount = context.topology().isDiskVerified() ? MAX_COPIES : MAX_RESYNC_COPIES;
+        int maxCopyCount = topology.isDiskVerified() ? MAX_COPIES : MAX_RESYNC_COPIES;
         while (copies.size() < maxCopyCount && !waitingCopies.isEmpty()) {
             ShardCopy copy = waitingCopies.remove();
             int shard = copy.getShard();
             copies.put(shard, copy);
-            context.runtime().timers().scheduleAfter(0, () -> {
+            runtime.timers().scheduleAfter(0, () -> {
                 if (copy.equals(copies.get(shard))) {
                     copy.startPage();
                 }
@@ -159,24 +194,22 @@ public final class ShardCopier {
      */
     void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
         copies.remove(shard);
-        context.terms().renewHeldTerms(shard);
-        context.terms().saveTerms();
+        terms.renewHeldTerms(shard);
+        terms.saveTerms();
         ConfirmedCountdown leaseWait = clocks.createCountdown();
         leaseWait.restartCountdown(maxLeaseNanos);
-        finishedCopies.put(shard, new FinishedCopy(joinEpoch, context.batches().getOpenSequence(), leaseWait));
-        context.batches().runAfterLazySync(() -> {});
+        finishedCopies.put(shard, new FinishedCopy(joinEpoch, batches.getOpenSequence(), leaseWait));
+        batches.runAfterLazySync(() -> {});
         startCopies();
     }
 
     private void saveCopiedShard(int shard, long joinEpoch) {
         finishedCopies.put(shard, new FinishedCopy(joinEpoch, 0, null));
-        context.batches()
-                .saveMetadata(
-                        StoreKeys.createShardValueKey(StoreKeys.COPIED_JOIN_EPOCHS, shard),
-                        StoreKeys.encodeLong(joinEpoch));
-        context.batches().runAfterLazySync(() -> {
+        batches.saveMetadata(
+                StoreKeys.createShardValueKey(StoreKeys.COPIED_JOIN_EPOCHS, shard), StoreKeys.encodeLong(joinEpoch));
+        batches.runAfterLazySync(() -> {
             if (getJoinEpoch(shard) == joinEpoch) {
-                context.countEvent(EventCounts.Event.COPIED_SHARDS);
+                runtime.countEvent(EventCounts.Event.COPIED_SHARDS);
                 finishedCopies.remove(shard);
                 copiedJoinEpochs.put(shard, joinEpoch);
             }
@@ -184,20 +217,18 @@ public final class ShardCopier {
     }
 
     private long getJoinEpoch(int shard) {
-        Topology topology = context.topology();
         return ShardRecords.getJoinEpoch(
                 topology.getShardMap().getShards(shard), topology.getSite(), topology.getMemberId());
     }
 
     /** The replicas of all pages in flight are pinned, and take at most half of the cache. */
     int getPageGroupCount() {
-        return Math.clamp(
-                context.runtime().settings().capacity().maxCachedGroups() / (2 * copies.size()), 2, MAX_PAGE_GROUPS);
+        return Math.clamp(runtime.settings().capacity().maxCachedGroups() / (2 * copies.size()), 2, MAX_PAGE_GROUPS);
     }
 
     int getChunkBytes() {
-        long budgetBytes = Math.min(
-                MAX_BYTES_IN_FLIGHT, context.runtime().settings().capacity().maxBufferedBytes() / 16);
+        long budgetBytes =
+                Math.min(MAX_BYTES_IN_FLIGHT, runtime.settings().capacity().maxBufferedBytes() / 16);
         return Math.clamp(budgetBytes / copies.size(), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }
 
@@ -211,8 +242,8 @@ public final class ShardCopier {
     }
 
     boolean isUnreachable(int memberId) {
-        Peer peer = context.topology().findPeer(memberId);
-        return context.topology().findMember(memberId) == null || (peer != null && peer.isSilent());
+        Peer peer = topology.findPeer(memberId);
+        return topology.findMember(memberId) == null || (peer != null && peer.isSilent());
     }
 
     long createRequestId() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.catchup.SnapshotSender;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
@@ -14,10 +15,15 @@ import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.PullGroups;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +37,13 @@ final class ShardCopy {
 
     private static final int MAX_CHUNK_ATTEMPTS = 4;
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LocalVoter localVoter;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
+    private final ReplicaLog replicaLog;
+    private final ShardTerms terms;
     private final ShardCopier copier;
     private final int shard;
     private final long joinEpoch;
@@ -67,14 +79,31 @@ final class ShardCopy {
     /** The step that waits for the disk, or for the next tick. */
     private @Nullable Runnable deferredStep;
 
-    ShardCopy(NodeContext context, ShardCopier copier, int shard, long joinEpoch, @Nullable Resync resync) {
-        this.context = context;
+    ShardCopy(
+            NodeRuntime runtime,
+            Topology topology,
+            LocalVoter localVoter,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            ShardTerms terms,
+            ShardCopier copier,
+            int shard,
+            long joinEpoch,
+            @Nullable Resync resync) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.localVoter = localVoter;
+        this.batches = batches;
+        this.replicas = replicas;
+        this.replicaLog = replicaLog;
+        this.terms = terms;
         this.copier = copier;
         this.shard = shard;
         this.joinEpoch = joinEpoch;
         this.resync = resync;
         startKey = StoreKeys.createShardKey(shard);
-        maxLeaseNanos = context.getIntervals().leaseNanos();
+        maxLeaseNanos = runtime.intervals().leaseNanos();
     }
 
     int getShard() {
@@ -127,7 +156,7 @@ final class ShardCopy {
     }
 
     private void requestListings() {
-        sentNanos = context.getNowNanos();
+        sentNanos = runtime.getNowNanos();
         ListHeaders.Builder list =
                 ListHeaders.newBuilder().setStartKey(startKey).setLimit(copier.getPageGroupCount());
         listUnansweredSources()
@@ -140,7 +169,7 @@ final class ShardCopy {
         boolean mayListOwnData = resync == null && !getRecord().getIsRecovering();
         return (resync == null ? ShardRecords.streamCopySourceIds(getRecord()) : resync.streamSourceIds(shard))
                 .filter(memberId -> !listingsByMemberId.containsKey(memberId)
-                        && (mayListOwnData || memberId != context.topology().getMemberId()))
+                        && (mayListOwnData || memberId != topology.getMemberId()))
                 .boxed()
                 .toList();
     }
@@ -158,7 +187,7 @@ final class ShardCopy {
             listingsByMemberId.putIfAbsent(
                     source.getMemberId(), new CopyPage.Listing(source, isVoter, reply.getHeaderPage()));
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
-            context.terms().mergeTerms(reply.getHeaderPage().getTerms());
+            terms.mergeTerms(reply.getHeaderPage().getTerms());
             comparePageIfListed(false);
         } else if (reply.hasChunk() && page != null && pull != null) {
             applyChunk(page, pull, reply.getChunk());
@@ -185,7 +214,15 @@ final class ShardCopy {
         List<CopyPage.Listing> listings = listingsByMemberId.values().stream()
                 .sorted(Comparator.comparingInt(listing -> getRoundTripMicros(listing.source())))
                 .toList();
-        CopyPage listedPage = new CopyPage(context, shard, listings, canGiveUpRows ? earlierStablePositions : Map.of());
+        CopyPage listedPage = new CopyPage(
+                runtime,
+                topology,
+                localVoter,
+                replicas,
+                replicaLog,
+                shard,
+                listings,
+                canGiveUpRows ? earlierStablePositions : Map.of());
         if (resync != null) {
             listedPage.allowMissingRows();
         }
@@ -195,8 +232,8 @@ final class ShardCopy {
 
     /** A former voter that resyncs has no peers in the shard, and so no measurements. */
     private int getRoundTripMicros(Member source) {
-        VoterSet voters = context.topology().findVoters(shard);
-        return voters == null ? 0 : voters.getRoundTripMicros(context.getSite(), source.getSite());
+        VoterSet voters = topology.findVoters(shard);
+        return voters == null ? 0 : voters.getRoundTripMicros(topology.getSite(), source.getSite());
     }
 
     /**
@@ -204,7 +241,7 @@ final class ShardCopy {
      * decided differently, so one at a time does, and only on listings from every member that may hold data.
      */
     private boolean canGiveUpRows(List<Integer> unansweredIds) {
-        int ownId = context.topology().getMemberId();
+        int ownId = topology.getMemberId();
         return recoveryEpoch != 0
                 && unansweredIds.isEmpty()
                 && ShardRecords.streamJoinerIds(getRecord()).allMatch(memberId -> memberId >= ownId);
@@ -240,7 +277,7 @@ final class ShardCopy {
     private void requestChunk(PullGroups.Builder request) {
         if (!deferIfBacklogged(() -> requestChunk(request))) {
             pull = request.setMaxBytes(copier.getChunkBytes());
-            sentNanos = context.getNowNanos();
+            sentNanos = runtime.getNowNanos();
             copier.sendRequest(sourceId, createRequest(sourceId).setPullGroups(request));
         }
     }
@@ -253,8 +290,7 @@ final class ShardCopy {
         pull = null;
         deferredStep = null;
         attemptCount = 0;
-        context.runtime()
-                .events()
+        runtime.events()
                 .countEvents(EventCounts.Event.COPIED_BYTES, chunk.getRecords().size());
         StoredMessages.parseMessage(CopiedRecords.parser(), chunk.getRecords())
                 .getRecordsList()
@@ -270,8 +306,8 @@ final class ShardCopy {
     /** Resumes a deferred step, or repeats an overdue request. Called once per tick. */
     void retryStep() {
         Runnable step = deferredStep;
-        long elapsedNanos = context.getNowNanos() - sentNanos;
-        Intervals intervals = context.getIntervals();
+        long elapsedNanos = runtime.getNowNanos() - sentNanos;
+        Intervals intervals = runtime.intervals();
         if (step != null) {
             deferredStep = null;
             step.run();
@@ -288,8 +324,7 @@ final class ShardCopy {
     }
 
     private boolean deferIfBacklogged(Runnable step) {
-        boolean isBacklogged =
-                context.batches().isBacklogged() || context.replicas().isBacklogged() || context.isDiskFull();
+        boolean isBacklogged = batches.isBacklogged() || replicas.isBacklogged() || runtime.isDiskFull();
         if (isBacklogged) {
             deferredStep = step;
         }
@@ -305,6 +340,6 @@ final class ShardCopy {
     }
 
     private Shard getRecord() {
-        return context.topology().getShardMap().getShards(shard);
+        return topology.getShardMap().getShards(shard);
     }
 }

@@ -1,6 +1,8 @@
 package io.kopra.core.membership.startup;
 
 import io.kopra.core.cluster.DirectSender;
+import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
@@ -9,7 +11,8 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
-import io.kopra.core.replica.NodeContext;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -24,7 +27,10 @@ public final class RollbackGuard {
     /** Only a process that is alive after the query of {@code runId} can return {@code nonce}; a delayed frame cannot. */
     private record Challenge(long runId, long nonce) {}
 
-    private final NodeContext context;
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Messenger messenger;
+    private final BatchWriter batches;
     private final NodeRecord nodeRecord;
     private final PeerRecords peerRecords;
     private final DirectSender sender;
@@ -32,12 +38,22 @@ public final class RollbackGuard {
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
 
     /** {@code onRestart} gets the id of a starting member before this node first answers it. */
-    public RollbackGuard(NodeContext context, NodeRecord nodeRecord, PeerRecords peerRecords, IntConsumer onRestart) {
-        this.context = context;
+    public RollbackGuard(
+            NodeRuntime runtime,
+            Topology topology,
+            Messenger messenger,
+            BatchWriter batches,
+            NodeRecord nodeRecord,
+            PeerRecords peerRecords,
+            IntConsumer onRestart) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.messenger = messenger;
+        this.batches = batches;
         this.nodeRecord = nodeRecord;
         this.peerRecords = peerRecords;
         this.onRestart = onRestart;
-        sender = new DirectSender(context.runtime(), nodeRecord.getMemberId());
+        sender = new DirectSender(runtime, nodeRecord.getMemberId());
     }
 
     /** Tells the peer that this node's disk holds the progress in {@code report}. */
@@ -60,18 +76,17 @@ public final class RollbackGuard {
         if (query.getRunId() != 0
                 && query.getRunId() != peerRecords.getRecord(memberId).getRunId()
                 && (challenge == null || challenge.runId() != query.getRunId())) {
-            challengesByMemberId.put(memberId, new Challenge(query.getRunId(), Runs.drawToken(context.runtime())));
+            challengesByMemberId.put(memberId, new Challenge(query.getRunId(), Runs.drawToken(runtime)));
             onRestart.accept(memberId);
         }
-        sender.sendReport(
-                frame, context.topology().getShardMap(), createReport(memberId).setQuery(query));
+        sender.sendReport(frame, topology.getShardMap(), createReport(memberId).setQuery(query));
     }
 
     private void handleReport(Frame frame, ProgressReport report) {
-        String loss = Runs.findLoss(
-                nodeRecord, context.batches().getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
+        String loss =
+                Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         if (loss != null) {
-            context.runtime().environment().dataLossHandler().accept(loss);
+            runtime.environment().dataLossHandler().accept(loss);
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {
             confirmProgress(frame.getSenderMemberId(), report);
         }
@@ -101,14 +116,13 @@ public final class RollbackGuard {
                 .setRecord(peerRecords.getRecord(memberId))
                 .setNonce(challenge == null ? 0 : challenge.nonce())
                 .setSenderRunId(nodeRecord.getRunsList().getLast().getRunId())
-                .setIsDiskVerified(context.topology().isDiskVerified());
+                .setIsDiskVerified(topology.isDiskVerified());
     }
 
     private void sendHandshake(int memberId, Handshake.Builder handshake) {
-        context.messenger()
-                .sendToMember(
-                        memberId,
-                        Lane.CONTROL,
-                        NodeMessage.newBuilder().setHandshake(handshake).build());
+        messenger.sendToMember(
+                memberId,
+                Lane.CONTROL,
+                NodeMessage.newBuilder().setHandshake(handshake).build());
     }
 }

@@ -1,0 +1,133 @@
+package io.kopra.testkit.simulation;
+
+import com.google.common.base.Throwables;
+import io.kopra.testkit.simulation.cluster.ClusterObserver;
+import io.kopra.testkit.simulation.cluster.ClusterSettings;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import io.kopra.testkit.simulation.cluster.Violation;
+import io.kopra.testkit.simulation.fault.FaultInjector;
+import io.kopra.testkit.simulation.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The run of one seed: operations under faults, then progress without a minority, then convergence. */
+final class Simulation {
+    private static final int FAULT_PHASE_LEASES = 20;
+    private static final int VERIFICATION_TIMEOUT_LEASES = 20;
+
+    /** The phase waits for pins to expire, which takes longer than all other phases together. */
+    private static final double IDLE_PHASE_PROBABILITY = 0.02;
+
+    private final long seed;
+    private final SeededRandom random;
+    private final Testbed testbed;
+    private final SimulatedCluster cluster;
+    private final FaultInjector faults;
+
+    Simulation(long seed) {
+        this.seed = seed;
+        this.random = new SeededRandom(seed);
+        this.testbed = Testbed.createTestbed(ClusterSettings.drawSettings(random.splitRandom()), random);
+        this.cluster = testbed.cluster();
+        this.faults = new FaultInjector(cluster, random.splitRandom());
+    }
+
+    SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    SimulationReport runSimulation() {
+        List<SimulationReport.Failure> failures = List.of();
+        try {
+            runPhases();
+        } catch (Violation violation) {
+            failures = List.of(describeFailure(violation.getCheck(), String.valueOf(violation.getMessage())));
+        } catch (RuntimeException failure) {
+            failures = List.of(describeFailure("exception", Throwables.getStackTraceAsString(failure)));
+        }
+        SortedMap<String, Long> coverage = new TreeMap<>();
+        faults.getCountsByKind()
+                .forEach((kind, count) -> coverage.put("fault_" + kind.toLowerCase(Locale.ROOT), count));
+        cluster.getMachines()
+                .forEach(machine ->
+                        machine.sumCounters().forEach((name, count) -> coverage.merge(name, count, Long::sum)));
+        coverage.putAll(testbed.client().getEndingCounts());
+        return new SimulationReport(
+                1, testbed.client().getOperationCount(), faults.getFaultCount(), failures, coverage);
+    }
+
+    private void runPhases() {
+        ClusterSettings settings = cluster.getSettings();
+        ClusterObserver observer = cluster.getObserver();
+        LivenessChecker liveness = new LivenessChecker(testbed);
+        Workload workload = new Workload(cluster, testbed.registry(), testbed.client(), random.splitRandom());
+        observer.onNotice(
+                "seed %d, %d groups, %s".formatted(seed, workload.getGroupIds().size(), settings));
+        cluster.startNodes();
+
+        long durationNanos = FAULT_PHASE_LEASES * settings.getLeaseNanos();
+        workload.startOperations(durationNanos);
+        faults.scheduleFaults(durationNanos);
+        cluster.getScheduler().runFor(durationNanos);
+        workload.stopOperations();
+        faults.endFaults();
+        awaitSettledMembers();
+
+        // These requests repair every group, so the other runs leave all that the faults did to the background work.
+        if (random.nextBoolean()) {
+            observer.onNotice("progress phase");
+            awaitDiskProofs();
+            List<Integer> healthySites = new ArrayList<>(settings.topology().listSites());
+            healthySites.removeAll(faults.failMinority());
+            liveness.checkProgress(workload.getGroupIds(), healthySites, random);
+            faults.endFaults();
+            awaitSettledMembers();
+        }
+        observer.onNotice("convergence phase");
+        liveness.checkConvergence(workload.getGroupIds());
+        observer.onNotice("audit phase");
+        liveness.auditRows(workload.getGroupIds());
+        for (Machine machine : cluster.getMachines()) {
+            long divergedCount = machine.sumCounters().getOrDefault("diverged_groups", 0L);
+            Violation.requireTrue(
+                    divergedCount == 0, "replica checksum", "The scrubber of %s found a difference", machine);
+        }
+        if (random.drawChance(IDLE_PHASE_PROBABILITY)) {
+            observer.onNotice("idle phase");
+            liveness.checkSnapshotsClosed();
+        }
+    }
+
+    /** A rebooted node counts as failed until it has verified its disk, for which it needs more than a majority. */
+    private void awaitDiskProofs() {
+        List<Machine> machines = cluster.getMembership().getLatestMap().getMembersList().stream()
+                .map(cluster::getMachine)
+                .toList();
+        Violation.requireTrue(
+                cluster.getScheduler()
+                        .runUntil(
+                                () -> machines.stream().allMatch(Machine::hasDiskProof),
+                                VERIFICATION_TIMEOUT_LEASES
+                                        * cluster.getSettings().getLeaseNanos()),
+                "progress",
+                "Not every node has verified its disk after %d lease durations",
+                VERIFICATION_TIMEOUT_LEASES);
+    }
+
+    private void awaitSettledMembers() {
+        if (faults.mayHaveChangedMembers()) {
+            cluster.getObserver().onNotice("membership phase");
+            new MembershipChecker(cluster).awaitSettledMap();
+        }
+    }
+
+    private SimulationReport.Failure describeFailure(String check, String message) {
+        double seconds = cluster.getScheduler().getNowNanos() / 1e9;
+        return new SimulationReport.Failure(seed, check, String.format(Locale.ROOT, "at %.6f s: %s", seconds, message));
+    }
+}

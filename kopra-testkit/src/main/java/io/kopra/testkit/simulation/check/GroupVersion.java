@@ -1,0 +1,112 @@
+package io.kopra.testkit.simulation.check;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.proto.GroupState;
+import io.kopra.testkit.simulation.workload.Action;
+import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The reference model of a group at one position. Its maps never change.
+ *
+ * @param mutations the changes to user rows that led here from the previous position
+ */
+record GroupVersion(
+        GroupState state,
+        NavigableMap<ByteString, ByteString> rows,
+        NavigableMap<ByteString, ByteString> deadLetters,
+        List<Mutation> mutations) {
+    static final GroupVersion EMPTY = new GroupVersion(
+            GroupState.getDefaultInstance(),
+            new TreeMap<>(KeyRanges.KEY_ORDER),
+            new TreeMap<>(KeyRanges.KEY_ORDER),
+            List.of());
+
+    GroupVersion applyEntry(DecodedEntry entry) {
+        List<Mutation> deadLetterMutations = new ArrayList<>();
+        if (entry.removesAllDeadLetters()) {
+            deadLetterMutations.add(Mutations.createDeleteRange(KeyRanges.ALL_KEYS));
+        }
+        if (entry.removedDeadLetterId() != null) {
+            deadLetterMutations.add(Mutations.createDelete(entry.removedDeadLetterId()));
+        }
+        if (entry.addedDeadLetter() != null) {
+            deadLetterMutations.add(
+                    Mutation.newBuilder().setPut(entry.addedDeadLetter()).build());
+        }
+        return new GroupVersion(
+                entry.state(),
+                applyMutations(rows, entry.userMutations()),
+                applyMutations(deadLetters, deadLetterMutations),
+                entry.userMutations());
+    }
+
+    long getCount() {
+        return Counters.decodeCounter(rows.get(Ledger.COUNT_KEY.bytes()));
+    }
+
+    boolean isBlocked(Action action) {
+        return action.guardKey() != null && rows.containsKey(action.guardKey().bytes());
+    }
+
+    /** Returns the rows after {@code action} has run alone on this version. */
+    NavigableMap<ByteString, ByteString> executeAction(Action action) {
+        return applyMutations(rows, action.computeMutations(getCount() + 1));
+    }
+
+    /** Returns whether {@code result} is a right answer to {@code query} at this version. */
+    boolean matchesResult(Query query, QueryResult result) {
+        if (query.hasGet()) {
+            return Objects.equals(rows.get(query.getGet()), result.hasValue() ? result.getValue() : null);
+        }
+        Scan scan = query.hasScan() ? query.getScan() : query.getScanDeadLetters();
+        NavigableMap<ByteString, ByteString> range = selectRange(query.hasScan() ? rows : deadLetters, scan.getRange());
+        Iterator<Map.Entry<ByteString, ByteString>> expectedRows =
+                (scan.getIsReverse() ? range.descendingMap() : range).entrySet().iterator();
+        for (Row row : result.getRowsList()) {
+            if (!expectedRows.hasNext() || !expectedRows.next().equals(Map.entry(row.getKey(), row.getValue()))) {
+                return false;
+            }
+        }
+        int limit = scan.getLimit() == 0 ? Limits.DEFAULT_PAGE_ROWS : scan.getLimit();
+        return result.getRowsCount() <= limit
+                && (!expectedRows.hasNext() || (result.getHasMore() && result.getRowsCount() > 0));
+    }
+
+    private static NavigableMap<ByteString, ByteString> applyMutations(
+            NavigableMap<ByteString, ByteString> base, List<Mutation> mutations) {
+        NavigableMap<ByteString, ByteString> result = mutations.isEmpty() ? base : new TreeMap<>(base);
+        for (Mutation mutation : mutations) {
+            switch (mutation.getKindCase()) {
+                case PUT ->
+                    result.put(mutation.getPut().getKey(), mutation.getPut().getValue());
+                case DELETE -> result.remove(mutation.getDelete());
+                default -> selectRange(result, mutation.getDeleteRange()).clear();
+            }
+        }
+        return result;
+    }
+
+    private static NavigableMap<ByteString, ByteString> selectRange(
+            NavigableMap<ByteString, ByteString> map, KeyRange range) {
+        return range.getEnd().isEmpty()
+                ? map.tailMap(range.getStart(), true)
+                : map.subMap(range.getStart(), true, range.getEnd(), false);
+    }
+}

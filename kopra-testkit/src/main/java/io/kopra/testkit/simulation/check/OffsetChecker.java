@@ -1,0 +1,62 @@
+package io.kopra.testkit.simulation.check;
+
+import io.kopra.api.Positions;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.testkit.simulation.cluster.Violation;
+
+/**
+ * Checks that a position from before a jump is refused after it, and turns client positions into the log positions that
+ * the other checks use. Every offset in a simulation is a multiple of {@link Positions#MIN_JUMP}.
+ */
+public final class OffsetChecker {
+    private OffsetChecker() {}
+
+    public static long removeOffset(long position) {
+        return position % Positions.MIN_JUMP;
+    }
+
+    /** Returns whether {@code response} refuses a position of another offset, which needs no further check. */
+    static boolean checkResponse(Request request, Response response) {
+        long position = switch (request.getOperationCase()) {
+            case READ -> request.getRead().getPosition();
+            case WATCH -> request.getWatch().getAfterPosition();
+            default -> request.getCommit().getBasePosition();
+        };
+        if (position == 0
+                || response.getPosition() == 0
+                || position / Positions.MIN_JUMP == response.getPosition() / Positions.MIN_JUMP) {
+            return false;
+        }
+        Violation.requireTrue(
+                response.hasError() || request.getRead().getConsistency() == Consistency.AT_LEAST,
+                "reused position",
+                "Request %d on %s names position %d, and succeeded at position %d",
+                request.getRequestId(),
+                request.getGroupId(),
+                position,
+                response.getPosition());
+        return response.hasError();
+    }
+
+    static Request removeOffsets(Request request) {
+        Request.Builder builder = request.toBuilder();
+        if (request.hasRead()) {
+            builder.getReadBuilder().setPosition(removeOffset(request.getRead().getPosition()));
+        } else if (request.hasWatch()) {
+            builder.getWatchBuilder()
+                    .setAfterPosition(removeOffset(request.getWatch().getAfterPosition()));
+        } else if (request.getCommit().hasBasePosition()) {
+            builder.getCommitBuilder()
+                    .setBasePosition(removeOffset(request.getCommit().getBasePosition()));
+        }
+        return builder.build();
+    }
+
+    static Response removeOffsets(Response response) {
+        Response.Builder builder = response.toBuilder().setPosition(removeOffset(response.getPosition()));
+        builder.getChangesBuilderList().forEach(change -> change.setPosition(removeOffset(change.getPosition())));
+        return builder.build();
+    }
+}

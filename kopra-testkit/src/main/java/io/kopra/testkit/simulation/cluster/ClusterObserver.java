@@ -1,0 +1,30 @@
+package io.kopra.testkit.simulation.cluster;
+
+import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.WalBatch;
+
+/** Sees the nodes from outside. Checkers, coverage counters and traces implement it. */
+public interface ClusterObserver {
+    /** Called before the network delays or drops the frame. */
+    default void onFrameSent(Machine sender, Machine receiver, Frame frame) {}
+
+    default void onFrameDelivered(Machine receiver, Frame frame) {}
+
+    /** Called once for each batch, in order: when it is synced, or else when recovery finds and keeps it. */
+    default void onBatchDurable(Machine machine, long sequence, WalBatch records) {}
+
+    /** A recovery has found that the batches after {@code lastSequence} are gone, and their sequences will be used again. */
+    default void onBatchesLost(Machine machine, long lastSequence) {}
+
+    default void onCallSubmitted(Machine machine, Call call) {}
+
+    default void onCallAnswered(Machine machine, Call call, Response response) {}
+
+    /** The process has ended, so its calls get no response. */
+    default void onProcessStopped(Machine machine) {}
+
+    /** Describes a fault, a restart or a change of phase. */
+    default void onNotice(String description) {}
+}

@@ -1,0 +1,43 @@
+package io.kopra.testkit.simulation.cluster;
+
+import io.kopra.core.environment.DiskProof;
+import io.kopra.core.environment.HeapDiskProof;
+
+/** The parts of a machine that outlive its processes, and the controls by which faults degrade them. */
+public final class Hardware {
+    public final SimulatedClock clock;
+    public final SimulatedDisk disk;
+    public final SimulatedStore store;
+    public DiskProof proof = new HeapDiskProof();
+
+    /** Stops the event loop. Clocks keep running. */
+    public final Suspension pause = new Suspension();
+
+    public final Suspension hungSync = new Suspension();
+    public final Suspension hungWorkers = new Suspension();
+
+    /** Holds back the store writes that follow a sync. */
+    public final Suspension hungStore = new Suspension();
+
+    /** While suspended, free space is below the reserve. */
+    public final Suspension fullDisk = new Suspension();
+
+    public final Slowdown slowSync = new Slowdown();
+    public final Slowdown slowWorkers = new Slowdown();
+
+    Hardware(Scheduler scheduler, SeededRandom random, Runnable beforeDiskOperation) {
+        clock = new SimulatedClock(scheduler);
+        store = new SimulatedStore(random, beforeDiskOperation);
+        disk = new SimulatedDisk(random, beforeDiskOperation);
+    }
+
+    /** Stops the event loop and the monotonic clocks, as a hypervisor can, until the returned action runs. */
+    public Runnable pauseWithClocks() {
+        Runnable resumeLoop = pause.addHold();
+        Runnable resumeClock = clock.addRateFactor(0);
+        return () -> {
+            resumeClock.run();
+            resumeLoop.run();
+        };
+    }
+}

@@ -1,0 +1,212 @@
+package io.kopra.testkit.simulation.cluster;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.Procedure;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.node.Node;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Frame;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's host. Like a service manager, it restarts the node's process whenever no fault keeps it down. */
+public final class Machine {
+    private final SimulatedCluster cluster;
+    private final String name;
+    private final int site;
+    private final Hardware hardware;
+    private final MachineData data;
+    private final Suspension downtime = new Suspension();
+    private final Map<String, Long> endedProcessCounters = new TreeMap<>();
+    private @Nullable NodeProcess process;
+    private @Nullable Runnable interruption;
+    private int stepsUntilInterruption;
+    private boolean hasProcedures = true;
+
+    Machine(SimulatedCluster cluster, String name, int site) {
+        this.cluster = cluster;
+        this.name = name;
+        this.site = site;
+        this.hardware = new Hardware(cluster.getScheduler(), cluster.getRandom(), this::countStep);
+        this.data = new MachineData(cluster, this);
+    }
+
+    static String formatAddress(String name) {
+        return name + ":1";
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public int getSite() {
+        return site;
+    }
+
+    /** Sets whether the processes that start from now on load the cluster's procedures. */
+    public void setHasProcedures(boolean hasProcedures) {
+        this.hasProcedures = hasProcedures;
+    }
+
+    Map<String, Procedure> getProcedures() {
+        return hasProcedures ? cluster.getProcedures() : Map.of();
+    }
+
+    public Hardware getHardware() {
+        return hardware;
+    }
+
+    public MachineData getData() {
+        return data;
+    }
+
+    /** Returns whether the node has verified its disk in its latest incarnation, and the machine has not rebooted since. */
+    public boolean hasDiskProof() {
+        return hardware.proof.getRunId() != 0 && hardware.proof.getRunId() == data.getRunId();
+    }
+
+    /** Returns the name, site and address by which an operator adds this machine. */
+    public Member createMember() {
+        return Member.newBuilder()
+                .setNodeName(name)
+                .setSite(site)
+                .setAddress(formatAddress(name))
+                .build();
+    }
+
+    /** Submits an operator's change. {@code onFinished} receives null or the error, unless the node is down or stops. */
+    public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
+        runOnNode(node -> {
+            try {
+                node.changeMembership(change, onFinished);
+            } catch (KopraException refusal) {
+                onFinished.accept(refusal.getError());
+            }
+        });
+    }
+
+    /** Kills the process, and keeps it down until the returned action runs. The store loses unflushed writes. */
+    public Runnable killProcess() {
+        Runnable release = downtime.addHold();
+        if (process != null) {
+            process.readCounters().forEach((counter, count) -> endedProcessCounters.merge(counter, count, Long::sum));
+            process.stopTasks();
+            process = null;
+            hardware.store.discardUnflushedWrites(cluster.getRandom());
+            cluster.getObserver().onProcessStopped(this);
+            downtime.runWhenResumed(() -> cluster.getScheduler().scheduleAfter(0, this::startProcess));
+        }
+        return release;
+    }
+
+    /** Like {@link #killProcess}, and also erases the disk proof and damages what the WAL has not synced. */
+    public Runnable cutPower() {
+        Runnable release = killProcess();
+        hardware.disk.losePower();
+        hardware.proof = new HeapDiskProof();
+        return release;
+    }
+
+    /**
+     * Runs {@code action} after {@code stepCount} more events or disk operations, so that it can strike inside an
+     * iteration, a segment rotation or a recovery. It replaces an earlier action that has not run.
+     */
+    public void interruptAfterSteps(int stepCount, Runnable action) {
+        stepsUntilInterruption = stepCount;
+        interruption = action;
+    }
+
+    /** Passes the node to {@code action} on its event loop, and returns true; or returns false if it is down. */
+    public boolean runOnNode(Consumer<Node> action) {
+        if (process != null) {
+            process.postNodeEvent(action);
+        }
+        return process != null;
+    }
+
+    /** Submits {@code call}, and returns false if the node is down. A node that stops never responds. */
+    public boolean submitCall(Call call, Consumer<Response> onResponse) {
+        return runOnNode(node -> executeCall(node, call, onResponse));
+    }
+
+    /** Like {@link #submitCall(Call, Consumer)}, with a timestamp from the client of {@code connection}. */
+    public boolean submitCall(Call.Builder call, SimulatedConnection connection, Consumer<Response> onResponse) {
+        return runOnNode(node -> executeCall(
+                node,
+                call.setClockEvidence(connection.recordRequest(this, node)).build(),
+                onResponse));
+    }
+
+    private void executeCall(Node node, Call call, Consumer<Response> onResponse) {
+        cluster.getObserver().onCallSubmitted(this, call);
+        node.submitCall(call, response -> {
+            cluster.getObserver().onCallAnswered(this, call, response);
+            onResponse.accept(response);
+        });
+    }
+
+    /** Returns the node's status without waking it, or null if it is down. */
+    public @Nullable NodeStatus getStatus() {
+        return process == null ? null : process.getStatus();
+    }
+
+    /** Returns the node's counters, summed over its processes. */
+    public Map<String, Long> sumCounters() {
+        Map<String, Long> counters = new TreeMap<>(endedProcessCounters);
+        if (process != null) {
+            process.readCounters().forEach((counter, count) -> counters.merge(counter, count, Long::sum));
+        }
+        return counters;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    void startProcess() {
+        downtime.runWhenResumed(() -> {
+            cluster.getObserver().onNotice(name + " starts");
+            hardware.clock.drawOrigin(cluster.getRandom());
+
+            process = new NodeProcess(cluster, this);
+            process.recoverNode();
+        });
+    }
+
+    /** Stops the process after a failed disk operation, and restarts it after a while. */
+    void handleDiskFailure(IOException failure) {
+        cluster.getObserver().onNotice("%s fails: %s".formatted(name, failure.getMessage()));
+        long delayNanos = cluster.getRandom()
+                .drawLogUniform(1_000_000, cluster.getSettings().getLeaseNanos());
+        cluster.getScheduler().scheduleAfter(delayNanos, killProcess());
+    }
+
+    /** Passes {@code frame} to the node now, if it is up. */
+    public void deliverFrame(Frame frame) {
+        runOnNode(node -> {
+            cluster.getObserver().onFrameDelivered(this, frame);
+            node.receiveFrame(frame);
+        });
+    }
+
+    /** Runs a due interruption. If it kills the process, unwinds the process's stack. */
+    void countStep() {
+        if (interruption != null && --stepsUntilInterruption < 0) {
+            Runnable action = interruption;
+            interruption = null;
+            action.run();
+            if (process == null) {
+                throw new NodeProcess.Killed();
+            }
+        }
+    }
+}

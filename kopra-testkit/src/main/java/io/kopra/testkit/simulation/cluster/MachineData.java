@@ -1,0 +1,191 @@
+package io.kopra.testkit.simulation.cluster;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.WalBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What one machine's disks are known to hold, and the faults that destroy it. It tells a true report of data loss from a
+ * false one, and tells the observers which batches a node that keeps its member id has lost.
+ */
+public final class MachineData {
+    /** A crash-consistent copy of the disks. */
+    public static final class Backup {
+        private final int memberId;
+        private final int lossCount;
+        private final Runnable restoreDisk;
+        private final Runnable restoreStore;
+
+        private Backup(int memberId, int lossCount, Hardware hardware) {
+            this.lossCount = lossCount;
+            this.memberId = memberId;
+            restoreDisk = hardware.disk.copyFiles();
+            restoreStore = hardware.store.copyFlushedVersion();
+        }
+    }
+
+    private enum Condition {
+        INTACT,
+        /** A fault may have destroyed synced data; the next recovery shows whether it has. */
+        TAMPERED,
+        /** Synced data is gone. A peer that has seen past it may make the node report that at any time. */
+        MAY_REPORT_LOSS
+    }
+
+    private final SimulatedCluster cluster;
+    private final Machine machine;
+    private final Backup emptyDisks;
+    private NodeRecord nodeRecord = NodeRecord.getDefaultInstance();
+    private Condition condition = Condition.INTACT;
+    private int lossCount;
+
+    /** From sequence 1 on. */
+    private final List<WalBatch> durableBatches = new ArrayList<>();
+
+    MachineData(SimulatedCluster cluster, Machine machine) {
+        this.cluster = cluster;
+        this.machine = machine;
+        emptyDisks = createBackup();
+    }
+
+    /** Returns the member id on the disk, or 0 if it is empty. */
+    public int getMemberId() {
+        return nodeRecord.getMemberId();
+    }
+
+    long getRunId() {
+        return nodeRecord.getRunsCount() == 0
+                ? 0
+                : nodeRecord.getRunsList().getLast().getRunId();
+    }
+
+    public boolean isIntact() {
+        return condition == Condition.INTACT;
+    }
+
+    public Backup createBackup() {
+        return new Backup(getMemberId(), lossCount, machine.getHardware());
+    }
+
+    /** Each of these faults stops the process until the returned action runs. */
+    public Runnable wipeDisks() {
+        Runnable release = machine.killProcess();
+        if (getMemberId() != 0) {
+            cluster.getMembership().recordLoss(getMemberId(), machine.getSite());
+        }
+        emptyDisks.restoreDisk.run();
+        emptyDisks.restoreStore.run();
+        nodeRecord = NodeRecord.getDefaultInstance();
+        condition = Condition.INTACT;
+        lossCount = 0;
+        durableBatches.clear();
+        return release;
+    }
+
+    /** With {@code keepsProof}, the host does not reboot. */
+    public Runnable restoreBackup(Backup backup, boolean keepsProof) {
+        // A copy from before an earlier loss would bring lost batches back, which the observers cannot follow.
+        if (backup.memberId != getMemberId() || backup.lossCount != lossCount || getMemberId() == 0) {
+            return wipeDisks();
+        }
+        return tamperWithDisks(keepsProof, () -> {
+            backup.restoreDisk.run();
+            backup.restoreStore.run();
+        });
+    }
+
+    public Runnable flipWalBit(SeededRandom random) {
+        return tamperWithDisks(false, () -> machine.getHardware().disk.flipBit(random));
+    }
+
+    public Runnable damageLastFrame(boolean keepsProof) {
+        return tamperWithDisks(keepsProof, machine.getHardware().disk::damageLastFrame);
+    }
+
+    /** For a script that gives an empty node a member id whose data it does not have. */
+    public void allowLossReport() {
+        condition = Condition.MAY_REPORT_LOSS;
+    }
+
+    private Runnable tamperWithDisks(boolean keepsProof, Runnable damage) {
+        Runnable release = keepsProof ? machine.killProcess() : machine.cutPower();
+        damage.run();
+        condition = Condition.TAMPERED;
+        cluster.getMembership().recordLoss(getMemberId(), machine.getSite());
+        return release;
+    }
+
+    void recordDurableBatch(long sequence, WalBatch records) {
+        if (sequence > durableBatches.size()) {
+            durableBatches.add(records);
+            nodeRecord = records.hasNodeRecord() ? records.getNodeRecord() : nodeRecord;
+            MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordMap);
+            cluster.getObserver().onBatchDurable(machine, sequence, records);
+        }
+    }
+
+    /** Compares a recovery with the batches that were durable, and records the unsynced ones that it has kept. */
+    void checkRecovery(SortedMap<Long, WalBatch> replayedBatches, long recoveredSequence) {
+        // A restored copy may hold an unsynced batch under the sequence that the node later gave to another one.
+        long keptCount = replayedBatches.headMap(durableBatches.size() + 1L).entrySet().stream()
+                .filter(batch -> !batch.getValue().equals(durableBatches.get((int) (batch.getKey() - 1))))
+                .mapToLong(batch -> batch.getKey() - 1)
+                .findFirst()
+                .orElse(recoveredSequence);
+        if (keptCount < durableBatches.size()) {
+            Violation.requireTrue(
+                    condition == Condition.TAMPERED,
+                    "WAL durability",
+                    "%s recovered through batch %d, but batch %d was durable",
+                    machine,
+                    keptCount,
+                    durableBatches.size());
+            discardBatchesAfter((int) keptCount);
+        }
+        replayedBatches.forEach(this::recordDurableBatch);
+        if (lossCount > 0) {
+            condition = Condition.MAY_REPORT_LOSS;
+        } else if (condition == Condition.TAMPERED) {
+            condition = Condition.INTACT;
+            cluster.getMembership().cancelLoss(getMemberId());
+        }
+    }
+
+    private void discardBatchesAfter(int keptCount) {
+        if (keptCount == 0) {
+            wipeDisks().run();
+            throw new NodeProcess.Killed();
+        }
+        lossCount++;
+        durableBatches.subList(keptCount, durableBatches.size()).clear();
+        durableBatches.stream().filter(WalBatch::hasNodeRecord).forEach(batch -> nodeRecord = batch.getNodeRecord());
+        cluster.getObserver().onBatchesLost(machine, keptCount);
+    }
+
+    /** Sets the data aside and restarts the node, as the server does. */
+    void handleDataLoss(String reason) {
+        if (isIntact() && !isRetired()) {
+            throw new Violation(
+                    "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));
+        }
+        cluster.getObserver().onNotice("%s sets its data aside: %s".formatted(machine, reason));
+        wipeDisks().run();
+    }
+
+    /** A node may read its removal from the system group before any node has adopted that map, but not while it votes. */
+    private boolean isRetired() {
+        ShardMap shardMap = cluster.getMembership().getLatestMap();
+        Member member = ShardRecords.findMemberById(shardMap, getMemberId());
+        return cluster.isRetiring(machine)
+                && (member == null || member.getState() == MemberState.LEAVING)
+                && shardMap.getShardsList().stream()
+                        .map(shard -> ShardRecords.getVoterId(shard, machine.getSite()))
+                        .noneMatch(voterId -> voterId != ShardRecords.NO_MEMBER && voterId == getMemberId());
+    }
+}

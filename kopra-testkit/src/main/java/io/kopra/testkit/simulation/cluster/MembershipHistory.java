@@ -1,0 +1,70 @@
+package io.kopra.testkit.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.WalBatch;
+import io.kopra.core.replica.StoreKeys;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Every shard map of a run, and the members whose data a fault has destroyed. */
+public final class MembershipHistory {
+    private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
+    private final Map<Integer, Integer> lostMemberSites = new TreeMap<>();
+
+    MembershipHistory(ShardMap initialShardMap) {
+        recordMap(initialShardMap);
+    }
+
+    public static List<ShardMap> listSavedMaps(WalBatch batch) {
+        return batch.getMetadataWritesList().stream()
+                .filter(write -> write.getKey().equals(StoreKeys.SHARD_MAP))
+                .map(write -> StoredMessages.parseMessage(ShardMap.parser(), write.getValue()))
+                .toList();
+    }
+
+    void recordMap(ShardMap shardMap) {
+        if (!mapsByVersion.computeIfAbsent(shardMap.getVersion(), _ -> shardMap).equals(shardMap)) {
+            throw new Violation("one map", "Two different shard maps have version " + shardMap.getVersion());
+        }
+    }
+
+    public ShardMap getLatestMap() {
+        return requireNonNull(mapsByVersion.lastEntry()).getValue();
+    }
+
+    void recordLoss(int memberId, int site) {
+        lostMemberSites.put(memberId, site);
+    }
+
+    void cancelLoss(int memberId) {
+        lostMemberSites.remove(memberId);
+    }
+
+    /** Returns the members that have lost their data, and are still in {@code shardMap}. */
+    public List<Integer> listLostMemberIds(ShardMap shardMap) {
+        return lostMemberSites.keySet().stream()
+                .filter(memberId -> ShardRecords.findMemberById(shardMap, memberId) != null)
+                .toList();
+    }
+
+    /** Returns whether a majority of the sites would still hold all their data after a loss in {@code site}. */
+    public boolean toleratesLoss(int site) {
+        List<Integer> unreplacedIds = listLostMemberIds(getLatestMap());
+        lostMemberSites
+                .entrySet()
+                .removeIf(lost -> !unreplacedIds.contains(lost.getKey())
+                        && getLatestMap().getShardsList().stream()
+                                .noneMatch(shard -> ShardRecords.findJoin(shard, lost.getValue()) != null));
+        Set<Integer> damagedSites = new HashSet<>(lostMemberSites.values());
+        damagedSites.add(site);
+        return damagedSites.size() <= getLatestMap().getSitesCount() / 2;
+    }
+}

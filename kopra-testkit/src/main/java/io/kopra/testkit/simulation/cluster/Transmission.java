@@ -1,0 +1,88 @@
+package io.kopra.testkit.simulation.cluster;
+
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.wire.ReplicaMessage;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** One frame on its way into the network, which each {@link LinkRule} may alter. */
+public final class Transmission {
+    private final Machine sender;
+    private final Machine receiver;
+    private Frame frame;
+    private int copyCount = 1;
+    private long extraDelayNanos;
+
+    Transmission(Machine sender, Machine receiver, Frame frame) {
+        this.sender = sender;
+        this.receiver = receiver;
+        this.frame = frame;
+    }
+
+    public Machine getSender() {
+        return sender;
+    }
+
+    public Machine getReceiver() {
+        return receiver;
+    }
+
+    public Frame getFrame() {
+        return frame;
+    }
+
+    public void replaceFrame(Frame newFrame) {
+        frame = newFrame;
+    }
+
+    public void dropFrame() {
+        copyCount = 0;
+    }
+
+    /** A transport never repeats a frame, and forwarded calls rely on that. All other messages must tolerate it. */
+    public void duplicateFrame() {
+        copyCount *= containsNodeMessage(NodeMessage.KindCase.FORWARDED_CALL) ? 1 : 2;
+    }
+
+    /** Holds the frame, so that later frames of its lane pass it. */
+    public void delayFrame(long delayNanos) {
+        extraDelayNanos += delayNanos;
+    }
+
+    /** Removes the matching messages, as if they had been in a lost frame of their own. */
+    public void dropGroupMessages(Predicate<ReplicaMessage> isDropped) {
+        List<ReplicaMessage> messages = ReplicaMessage.decodeMessages(frame);
+        if (messages.removeIf(isDropped)) {
+            frame = Messages.replaceMessages(frame, messages).build();
+        }
+    }
+
+    public void dropNodeMessages(NodeMessage.KindCase kind) {
+        List<NodeMessage> keptMessages = frame.getNodeMessagesList().stream()
+                .filter(message -> message.getKindCase() != kind)
+                .toList();
+        frame = frame.toBuilder()
+                .clearNodeMessages()
+                .addAllNodeMessages(keptMessages)
+                .build();
+    }
+
+    public boolean containsGroupMessage(Enum<?> kind) {
+        return ReplicaMessage.decodeMessages(frame).stream()
+                .map(Messages::classifyMessage)
+                .anyMatch(kind::equals);
+    }
+
+    public boolean containsNodeMessage(NodeMessage.KindCase kind) {
+        return frame.getNodeMessagesList().stream().anyMatch(message -> message.getKindCase() == kind);
+    }
+
+    int getCopyCount() {
+        return copyCount;
+    }
+
+    long getExtraDelayNanos() {
+        return extraDelayNanos;
+    }
+}

@@ -1,0 +1,93 @@
+package io.kopra.testkit.simulation.fault;
+
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.testkit.simulation.cluster.ClusterSettings;
+import io.kopra.testkit.simulation.cluster.LinkRule;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Injects overlapping faults at random times. Each run uses its own subset of the kinds, so that none hides another. */
+public final class FaultInjector {
+    private final SimulatedCluster cluster;
+    private final SeededRandom random;
+    private final List<Fault> faults = new ArrayList<>();
+    private final SortedMap<String, Long> countsByKind = new TreeMap<>();
+
+    public FaultInjector(SimulatedCluster cluster, SeededRandom random) {
+        this.cluster = cluster;
+        this.random = random;
+    }
+
+    /** Schedules faults that start within {@code durationNanos}. */
+    public void scheduleFaults(long durationNanos) {
+        if (random.nextBoolean()) {
+            FaultKind.CLOCK_DRIFT.injectFault(createFault(FaultKind.CLOCK_DRIFT.name()));
+        }
+        List<FaultKind> allKinds = List.of(FaultKind.values());
+        List<FaultKind> kinds = random.drawElements(allKinds, (int) random.drawLogUniform(3, allKinds.size()));
+        for (long i = random.drawLogUniform(6, 50); i > 0; i--) {
+            FaultKind kind = random.drawElement(kinds);
+            cluster.getScheduler().scheduleAfter(random.nextLong(durationNanos), () -> {
+                Fault fault = createFault(kind.name());
+                kind.injectFault(fault);
+                fault.scheduleEnd();
+            });
+        }
+    }
+
+    /** Stops, pauses, isolates or stalls the largest minority of the sites until {@link #endFaults}, and returns it. */
+    public List<Integer> failMinority() {
+        ClusterSettings.Topology topology = cluster.getSettings().topology();
+        List<Integer> sites =
+                random.drawElements(topology.listSites(), topology.getSiteCount() - topology.getMajority());
+        for (int site : sites) {
+            Fault fault = createFault("MINORITY_FAILURE");
+            List<Machine> machines = cluster.getMachines(List.of(site));
+            int mode = random.nextInt(5);
+            fault.reportNotice("strikes %s in mode %d".formatted(machines, mode));
+            for (Machine machine : machines) {
+                switch (mode) {
+                    case 0 -> fault.addUndoAction(machine.cutPower());
+                    case 1 -> fault.addUndoAction(machine.getHardware().pause.addHold());
+                    case 2 -> fault.addUndoAction(machine.getHardware().hungSync.addHold());
+                    case 3 -> fault.addRule(LinkRule.cutLinks((_, receiver) -> receiver.equals(machine)));
+                    default -> fault.addRule(LinkRule.cutLinks((sender, _) -> sender.equals(machine)));
+                }
+            }
+        }
+        return sites;
+    }
+
+    public void endFaults() {
+        faults.forEach(Fault::endFault);
+    }
+
+    /** Returns whether a voter may be missing or joining, so that the failure of a minority of sites is too much. */
+    public boolean mayHaveChangedMembers() {
+        ClusterSettings settings = cluster.getSettings();
+        boolean replacesDeadNodes =
+                cluster.getMachines().size() > settings.topology().getSiteCount()
+                        && settings.timing().replacementDelay().compareTo(Timing.DEFAULT.replacementDelay()) < 0;
+        return replacesDeadNodes || faults.stream().anyMatch(fault -> fault.affectsMembers);
+    }
+
+    public int getFaultCount() {
+        return faults.size();
+    }
+
+    public SortedMap<String, Long> getCountsByKind() {
+        return countsByKind;
+    }
+
+    private Fault createFault(String kindName) {
+        Fault fault = new Fault(cluster, random, "fault %d %s".formatted(faults.size(), kindName));
+        faults.add(fault);
+        countsByKind.merge(kindName, 1L, Long::sum);
+        return fault;
+    }
+}

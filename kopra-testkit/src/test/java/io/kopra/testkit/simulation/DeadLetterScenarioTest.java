@@ -1,0 +1,86 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.testkit.simulation.workload.Action;
+import io.kopra.testkit.simulation.workload.ActionRegistry;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DeadLetterScenarioTest {
+    private static final CommitRequest DELETION = CommitRequest.newBuilder()
+            .setDeleteGroup(DeleteGroup.getDefaultInstance())
+            .build();
+
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void eachDeadLetterIsCountedOnceAfterARestartARebuildAndAMove() {
+        List<String> receiverIds = ScriptedCluster.listGroupIds(3);
+        createDeadLetters(receiverIds);
+        assertThat(listCountsBySite()).containsExactly(3L, 0L, 0L, 0L, 0L);
+
+        // These writes push the receivers out of the part of the WAL that a restart replays.
+        IntStream.range(0, 10).forEach(_ -> script.commitWrites(A, List.of(GROUP_ID), 100));
+        script.runFor(2 * LEASE_NANOS);
+        script.getMachine(A).killProcess().run();
+        assertThat(listCountsBySite()).containsExactly(3L, 0L, 0L, 0L, 0L);
+
+        script.getMachine(A).getData().wipeDisks().run();
+        script.awaitSettledMembers();
+        assertThat(listCountsBySite()).containsExactly(3L, 0L, 0L, 0L, 0L);
+
+        commitToGroups(
+                receiverIds.subList(0, 1),
+                CommitRequest.newBuilder()
+                        .setSetPlacement(SetPlacement.newBuilder().setHomeSite("b"))
+                        .build());
+        commitToGroups(receiverIds.subList(1, 2), DELETION);
+        assertThat(listCountsBySite()).containsExactly(1L, 1L, 0L, 0L, 0L);
+    }
+
+    @Test
+    void groupsPastTheLimitAreCountedOnceOthersAreResolved() {
+        List<String> receiverIds = ScriptedCluster.listGroupIds(200);
+        createDeadLetters(receiverIds.subList(0, 150));
+        createDeadLetters(receiverIds.subList(150, 200));
+        assertThat(listCountsBySite().getFirst()).isEqualTo(125);
+
+        commitToGroups(receiverIds.subList(0, 150), DELETION);
+
+        assertThat(listCountsBySite().getFirst()).isEqualTo(50);
+    }
+
+    private void createDeadLetters(List<String> receiverIds) {
+        commitToGroups(receiverIds, DELETION);
+        ActionRegistry registry = script.testbed.registry();
+        Action sender = registry.createAction(new Action.Send(receiverIds, registry.createAction(), true));
+        script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, sender))));
+        script.runFor(2 * LEASE_NANOS);
+    }
+
+    private void commitToGroups(List<String> groupIds, CommitRequest action) {
+        script.awaitSuccesses(groupIds.stream()
+                .map(groupId -> script.createRequest(groupId)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .mergeFrom(action)))
+                .map(request -> script.execute(A, request.build()))
+                .toList());
+    }
+
+    private List<Long> listCountsBySite() {
+        script.runFor(2 * LEASE_NANOS);
+        return script.cluster.getMachines().stream()
+                .map(machine -> machine.getStatus().getDeadLetterCount())
+                .toList();
+    }
+}

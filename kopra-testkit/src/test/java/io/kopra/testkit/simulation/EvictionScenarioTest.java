@@ -1,0 +1,38 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a replica leaves the heap after a write. */
+class EvictionScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void writesBackColdGroupAtOnceButNotAfterItsNextWrite() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(40);
+        script.createGroups(groupIds);
+        for (int round = 0; round < 3; round++) {
+            script.runFor(LEASE_NANOS);
+            script.commitWrites(A, groupIds.subList(10, 40), 1);
+        }
+        script.runFor(LEASE_NANOS);
+
+        assertThat(countWrittenHeaders(groupIds.subList(0, 10))).isGreaterThanOrEqualTo(10);
+        assertThat(countWrittenHeaders(groupIds.subList(0, 5))).isZero();
+        script.auditCluster();
+    }
+
+    /** Writes to each group, and counts the headers that a follower writes until just after the entries are stable. */
+    private long countWrittenHeaders(List<String> groupIds) {
+        long initialCount = script.getCounter(B, "written_headers");
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(5 * ROUND_TRIP_NANOS / 2);
+        return script.getCounter(B, "written_headers") - initialCount;
+    }
+}

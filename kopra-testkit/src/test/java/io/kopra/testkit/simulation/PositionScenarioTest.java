@@ -1,0 +1,190 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Positions;
+import io.kopra.api.proto.Change;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
+import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which a client holds a position that is not one of the group's log. */
+class PositionScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void positionsOfALostLogAreRefusedAfterTheRecoveredLogReachesThem() {
+        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == C || sent.receiverSite() == E);
+        script.commitWrites(A, List.of(GROUP_ID), 4);
+        long lostPosition = script.commitWrite(A);
+        List.of(A, B, D)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        heal.run();
+        // The safety checks would report the commits that the operator has agreed to lose.
+        script.cluster.removeObserver(script.testbed.checker());
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 4));
+        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+
+        long firstPosition =
+                script.execute(A, script.createRead(GROUP_ID)).awaitResponse().getPosition();
+        for (long position = firstPosition; position < firstPosition + 6; position++) {
+            assertThat(executeForCode(createCommit(lostPosition))).isEqualTo(ErrorCode.STALE_POSITION);
+            assertThat(executeForCode(createExactRead(lostPosition))).isEqualTo(ErrorCode.STALE_POSITION);
+            assertThat(submitWatch(A, lostPosition).awaitResponse().getError().getCode())
+                    .isEqualTo(ErrorCode.POSITION_TOO_OLD);
+
+            assertThat(script.execute(B, createExactRead(position))
+                            .awaitResponse()
+                            .hasError())
+                    .isFalse();
+            PendingResponse watch = submitWatch(C, position);
+            assertThat(script.execute(A, createCommit(position)).awaitResponse().getPosition())
+                    .isEqualTo(position + 1);
+            assertThat(watch.awaitResponse().getChangesList())
+                    .extracting(Change::getPosition)
+                    .containsExactly(position + 1);
+        }
+        assertThat(firstPosition).isGreaterThan(lostPosition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, C, E})
+    void watchFromBeyondTheEndOfTheLogIsRefused(int site) {
+        assertThat(submitWatch(site, 2).awaitResponse().getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @Test
+    void watchFromAPositionThatOnlyItsReplicaLacksContinues() {
+        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == C);
+        long position = script.commitWrite(A);
+        heal.run();
+
+        PendingResponse watch = submitWatch(C, position);
+        script.runFor(LEASE_NANOS / 2);
+        script.commitWrite(A);
+
+        assertThat(watch.awaitResponse().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(position + 1);
+    }
+
+    @Test
+    void positionZeroIsTheEmptyGroupAfterAJump() {
+        String groupId = "new";
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runFor(LEASE_NANOS);
+        Request watch = script.createRequest(groupId)
+                .setWatch(WatchRequest.getDefaultInstance())
+                .build();
+        PendingResponse waitingWatch = script.submit(A, watch);
+
+        Response commit = script.execute(
+                        A, createCommit(0).toBuilder().setGroupId(groupId).build())
+                .awaitResponse();
+
+        assertThat(commit.getPosition()).isEqualTo(Positions.MIN_JUMP + 1);
+        assertThat(List.of(waitingWatch, script.submit(A, watch)))
+                .allMatch(pending -> pending.awaitResponse().getChanges(0).getPosition() == commit.getPosition());
+    }
+
+    @Test
+    void watchDoesNotReturnTheChangesBeforeADeletion() {
+        long position = script.commitWrite(A);
+        deleteGroup();
+
+        assertThat(submitWatch(A, position - 1).awaitResponse().getError().getCode())
+                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
+        assertThat(submitWatch(A, position).awaitResponse().getChangesCount()).isEqualTo(1);
+    }
+
+    @Test
+    void replicaThatLearnsOfADeletionAfterAJumpHidesTheChangesBeforeIt() {
+        Runnable heal = script.dropMessages(
+                sent -> sent.receiverSite() == C && sent.message().getGroupId().equals(GROUP_ID));
+        script.commitWrite(A);
+        deleteGroup();
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runFor(LEASE_NANOS / 4);
+        heal.run();
+        script.runFor(3 * LEASE_NANOS);
+
+        assertThat(submitWatch(C, Positions.MIN_JUMP + 1)
+                        .awaitResponse()
+                        .getError()
+                        .getMessage())
+                .contains("deleted");
+    }
+
+    @Test
+    void jumpDoesNotReleaseARefusalThatNamesAnUncommittedPosition() {
+        script.dropMessages(
+                sent -> sent.senderSite() == A && sent.message().getGroupId().equals(GROUP_ID));
+        script.submit(A, script.createWrite(GROUP_ID));
+        Request.Builder staleCommit = createCommit(1).toBuilder();
+        staleCommit.getCommitBuilder().setRequestsTurn(true);
+        List<Response> responses = new ArrayList<>();
+        script.testbed.client().submitCopy(script.getMachine(B), staleCommit.build(), LEASE_NANOS, responses::add);
+        script.runFor(LEASE_NANOS / 4);
+
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runUntil(() -> !responses.isEmpty());
+
+        assertThat(responses.getFirst().getError().getCode()).isNotEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    private void deleteGroup() {
+        CommitRequest.Builder deletion = script.testbed
+                .client()
+                .createCommit(script.testbed.registry().allocateId())
+                .setDeleteGroup(DeleteGroup.getDefaultInstance());
+        script.awaitSuccesses(List.of(script.execute(
+                A, script.createRequest(GROUP_ID).setCommit(deletion).build())));
+    }
+
+    private Request createCommit(long basePosition) {
+        Request.Builder request = script.createWrite(GROUP_ID).toBuilder();
+        request.getCommitBuilder().setBasePosition(basePosition);
+        return request.build();
+    }
+
+    private Request createExactRead(long position) {
+        return script.createRequest(GROUP_ID)
+                .setRead(Ledger.createRead(Consistency.EXACT).setPosition(position))
+                .build();
+    }
+
+    private ErrorCode executeForCode(Request request) {
+        return script.execute(A, request).awaitResponse().getError().getCode();
+    }
+
+    private PendingResponse submitWatch(int site, long afterPosition) {
+        return script.submit(
+                site,
+                script.createRequest(GROUP_ID)
+                        .setWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition))
+                        .build());
+    }
+}

@@ -1,0 +1,113 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.testkit.simulation.cluster.MembershipHistory;
+import io.kopra.testkit.simulation.cluster.SeededRandom;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Seeded schedules in which a majority of the disks is lost, and the recovery meets writes and further faults. Commits may
+ * be lost, so the simulator's model does not apply, but all sites must agree on what is left.
+ */
+class RecoveryScenarioTest {
+    private static final List<Integer> SITES = List.of(A, B, C, D, E);
+    private static final List<String> GROUP_IDS = ScriptedCluster.listGroupIds(20);
+
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    /** In seeds 315 and 350, replicas differ unless joining members decide one at a time, on all listings. */
+    static LongStream listSeeds() {
+        return LongStream.concat(
+                LongStream.of(315, 350), LongStream.rangeClosed(1, Long.getLong("recoverySeedCount", 12)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void sitesAgreeAfterARecovery(long seed) {
+        SeededRandom random = new SeededRandom(seed);
+        GROUP_IDS.forEach(groupId -> script.commitWrites(random.drawElement(SITES), List.of(groupId), 1));
+        script.cluster.removeObserver(script.testbed.checker());
+
+        // One site lags, and the disks are lost one after another, so some joining members have partial copies.
+        Runnable heal = script.isolateSites(random.drawElement(SITES));
+        runWrites(random, random.drawLogUniform(1, 3 * LEASE_NANOS));
+        for (int site : random.drawElements(SITES, 3)) {
+            if (random.nextBoolean()) {
+                heal.run();
+            }
+            script.getMachine(site).getData().wipeDisks().run();
+            runWrites(random, random.nextBoolean() ? 1 : random.nextLong(2 * LEASE_NANOS));
+        }
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+        declareLostMembers();
+
+        for (int faultCount = 0; faultCount < 6; faultCount++) {
+            int site = random.drawElement(SITES);
+            Runnable endFault = random.nextBoolean()
+                    ? script.isolateSites(site)
+                    : script.getMachine(site).cutPower();
+            runWrites(random, random.nextLong(2 * LEASE_NANOS));
+            endFault.run();
+            runWrites(random, random.nextLong(2 * LEASE_NANOS));
+        }
+        script.awaitSettledMembers();
+        script.runFor(20 * LEASE_NANOS);
+
+        GROUP_IDS.forEach(this::assertReplicasAgree);
+        script.commitWrites(A, GROUP_IDS, 1);
+        script.runFor(2 * LEASE_NANOS);
+        GROUP_IDS.forEach(this::assertReplicasAgree);
+    }
+
+    private void runWrites(SeededRandom random, long durationNanos) {
+        for (long endNanos = script.getNowNanos() + durationNanos; script.getNowNanos() < endNanos; ) {
+            script.execute(random.drawElement(SITES), script.createWrite(random.drawElement(GROUP_IDS)));
+            script.runFor(LEASE_NANOS / 40);
+        }
+    }
+
+    private void declareLostMembers() {
+        MembershipHistory membership = script.cluster.getMembership();
+        List<Integer> lostIds = membership.listLostMemberIds(membership.getLatestMap());
+        int site = SITES.stream()
+                .filter(candidate -> script.getMachine(candidate).getData().getMemberId() != 0)
+                .findFirst()
+                .orElseThrow();
+        MembershipChange.Builder change = MembershipChange.newBuilder()
+                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds));
+        if (script.changeMembership(site, change) != null) {
+            // A survivor that restarted without a majority runs only after the first command.
+            script.runFor(2 * LEASE_NANOS);
+            assertThat(script.changeMembership(site, change)).isNull();
+        }
+    }
+
+    private void assertReplicasAgree(String groupId) {
+        List<ReplicaStatus> replicas = SITES.stream()
+                .map(site -> script.describeReplica(groupId, site))
+                .toList();
+        List<ReplicaStatus> fullReplicas = replicas.stream()
+                .filter(replica -> replica.getHasRows() && replica.getCommitPosition() > 0)
+                .toList();
+        assertThat(fullReplicas)
+                .as("%s: %s", groupId, replicas)
+                .hasSizeGreaterThanOrEqualTo(3)
+                .allMatch(replica -> replica.getCommitPosition()
+                                == fullReplicas.getFirst().getCommitPosition()
+                        && replica.getChecksum() == fullReplicas.getFirst().getChecksum());
+    }
+}

@@ -1,0 +1,328 @@
+package io.kopra.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.model.NodeSettings.Capacity;
+import io.kopra.core.model.NodeSettings.ReadPolicy;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.ReplicaMessage;
+import io.kopra.storage.wal.WalSettings;
+import io.kopra.testkit.simulation.cluster.ClusterObserver;
+import io.kopra.testkit.simulation.cluster.ClusterSettings;
+import io.kopra.testkit.simulation.cluster.Hardware;
+import io.kopra.testkit.simulation.cluster.LinkRule;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import io.kopra.testkit.simulation.workload.Action;
+import io.kopra.testkit.simulation.workload.Ledger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Five sites of one node each, with default timing, for tests that script a schedule. The safety checks are on. */
+final class ScriptedCluster {
+    static final int A = 0;
+    static final int B = 1;
+    static final int C = 2;
+    static final int D = 3;
+    static final int E = 4;
+    static final String GROUP_ID = "g";
+    static final long LEASE_NANOS = Timing.DEFAULT.leaseDuration().toNanos();
+    static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
+
+    private static final long TIMEOUT_NANOS = 10 * LEASE_NANOS;
+
+    record SentMessage(int senderSite, int receiverSite, ReplicaMessage body) {
+        /** Returns the content of a control message, or else only the group id. */
+        GroupMessage message() {
+            return body instanceof ControlMessage control
+                    ? control.content()
+                    : GroupMessage.newBuilder().setGroupId(body.groupId()).build();
+        }
+
+        boolean isAccept() {
+            return body instanceof Accept;
+        }
+
+        boolean isAccepted() {
+            return body instanceof Accepted;
+        }
+
+        boolean isAcceptedAt(long position) {
+            return body instanceof Accepted accepted && accepted.position() == position;
+        }
+    }
+
+    /** A request whose response may not have arrived. */
+    final class PendingResponse {
+        private final List<Response> responses = new ArrayList<>();
+
+        boolean isAnswered() {
+            return !responses.isEmpty();
+        }
+
+        Response awaitResponse() {
+            runUntil(this::isAnswered);
+            return responses.getFirst();
+        }
+    }
+
+    final Testbed testbed;
+    final SimulatedCluster cluster;
+    final List<SentMessage> sentMessages = new ArrayList<>();
+    private final LivenessChecker liveness;
+    private final Set<String> groupIds = new TreeSet<>();
+
+    ScriptedCluster() {
+        this(Timing.DEFAULT);
+    }
+
+    private ScriptedCluster(Timing timing) {
+        ClusterSettings settings = new ClusterSettings(
+                new ClusterSettings.Topology(List.of(1, 1, 1, 1, 1), 0, 4),
+                timing,
+                new Capacity(1_000, 1 << 20, 64 << 10, 64 << 10),
+                ReadPolicy.ADAPTIVE,
+                new WalSettings(8 << 10, 64 << 10, 256 << 10),
+                new ClusterSettings.Latency(ROUND_TRIP_NANOS, 2_000_000, 2_000_000, 200_000));
+        testbed = Testbed.createTestbed(settings, new SeededRandom(1));
+        cluster = testbed.cluster();
+        liveness = new LivenessChecker(testbed);
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
+                ReplicaMessage.decodeMessages(frame)
+                        .forEach(message ->
+                                sentMessages.add(new SentMessage(sender.getSite(), receiver.getSite(), message)));
+            }
+        });
+    }
+
+    /** Returns a running cluster in which {@link #GROUP_ID} is at position 1, led by A, with full replicas at A to C. */
+    static ScriptedCluster startWithGroup() {
+        return startWithGroup(Timing.DEFAULT);
+    }
+
+    static ScriptedCluster startWithGroup(Timing timing) {
+        ScriptedCluster script = new ScriptedCluster(timing);
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        script.createGroups(List.of(GROUP_ID));
+        return script;
+    }
+
+    void createGroups(List<String> newGroupIds) {
+        SetPlacement placement = SetPlacement.newBuilder()
+                .setHomeSite("a")
+                .addAllFullSites(List.of("a", "b", "c"))
+                .build();
+        awaitSuccesses(newGroupIds.stream()
+                .map(groupId -> execute(
+                        A,
+                        createRequest(groupId)
+                                .setCommit(testbed.client()
+                                        .createCommit(testbed.registry().allocateId())
+                                        .setSetPlacement(placement))
+                                .build()))
+                .toList());
+        runFor(LEASE_NANOS);
+    }
+
+    /** Reads at {@code site} until it serves current reads of the group locally. */
+    void makeReader(String groupId, int site) {
+        awaitSuccesses(IntStream.range(0, 40)
+                .mapToObj(_ -> submit(site, createRead(groupId)))
+                .toList());
+        runFor(4 * ROUND_TRIP_NANOS);
+        assertThat(describeReplica(groupId, site).getReaderSitesList())
+                .contains(ClusterSettings.Topology.formatSiteName(site));
+    }
+
+    Machine getMachine(int site) {
+        return cluster.getMachines().get(site);
+    }
+
+    Hardware getHardware(int site) {
+        return getMachine(site).getHardware();
+    }
+
+    long getCounter(int site, String name) {
+        return getMachine(site).sumCounters().get(name);
+    }
+
+    long getNowNanos() {
+        return cluster.getScheduler().getNowNanos();
+    }
+
+    void runFor(long durationNanos) {
+        cluster.getScheduler().runFor(durationNanos);
+    }
+
+    void runUntil(BooleanSupplier condition) {
+        assertThat(cluster.getScheduler().runUntil(condition, 10 * TIMEOUT_NANOS))
+                .as("the awaited condition")
+                .isTrue();
+    }
+
+    Runnable addRule(LinkRule rule) {
+        return cluster.getNetwork().addRule(rule);
+    }
+
+    Runnable isolateSites(Integer... sites) {
+        return addRule(LinkRule.isolateMachines(cluster.getMachines(List.of(sites))));
+    }
+
+    /** Drops the group messages that match, and lets heartbeats and leases pass. */
+    Runnable dropMessages(Predicate<SentMessage> isDropped) {
+        return addRule(transmission -> transmission.dropGroupMessages(message -> isDropped.test(new SentMessage(
+                transmission.getSender().getSite(), transmission.getReceiver().getSite(), message))));
+    }
+
+    /** Removes terms and substitutions from the lease messages, so that leadership moves only by elections. */
+    Runnable dropTakeovers() {
+        return addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            for (NodeMessage.Builder message : frame.getNodeMessagesBuilderList()) {
+                if (message.hasLeaseRequest()) {
+                    message.getLeaseRequestBuilder().clearTerms().clearSubstitutedSites();
+                } else if (message.hasLeaseReply()) {
+                    message.getLeaseReplyBuilder().clearTerms();
+                }
+            }
+            transmission.replaceFrame(frame.build());
+        });
+    }
+
+    /** Cuts the power of {@code site} after {@code stepCount} more steps, for a tenth of a lease duration. */
+    void cutPowerAfterSteps(int site, int stepCount) {
+        Machine machine = getMachine(site);
+        machine.interruptAfterSteps(
+                stepCount, () -> cluster.getScheduler().scheduleAfter(LEASE_NANOS / 10, machine.cutPower()));
+    }
+
+    Request createWrite(String groupId) {
+        return createWrite(groupId, testbed.registry().createAction());
+    }
+
+    Request createWrite(String groupId, Action action) {
+        return createRequest(groupId)
+                .setCommit(testbed.client().createCommit(action.id()).setProcedureCall(action.encodeProcedureCall()))
+                .build();
+    }
+
+    Request createRead(String groupId) {
+        return createRequest(groupId)
+                .setRead(Ledger.createRead(Consistency.CURRENT))
+                .build();
+    }
+
+    Request.Builder createRequest(String groupId) {
+        groupIds.add(groupId);
+        return Request.newBuilder().setGroupId(groupId);
+    }
+
+    /** Sends one copy to the node of {@code site}. */
+    PendingResponse submit(int site, Request request) {
+        PendingResponse pending = new PendingResponse();
+        assertThat(testbed.client().submitCopy(getMachine(site), request, TIMEOUT_NANOS, pending.responses::add))
+                .isTrue();
+        return pending;
+    }
+
+    /** Sends {@code request} through a client in {@code site}, which retries and fails over. */
+    PendingResponse execute(int site, Request request) {
+        PendingResponse pending = new PendingResponse();
+        testbed.client().executeRequest(site, request, 5 * TIMEOUT_NANOS, pending.responses::add);
+        return pending;
+    }
+
+    /** Commits one write to {@link #GROUP_ID} through a client in {@code site}, and returns its position. */
+    long commitWrite(int site) {
+        return awaitSuccesses(List.of(execute(site, createWrite(GROUP_ID))))
+                .getFirst()
+                .getPosition();
+    }
+
+    /** Commits {@code writeCount} concurrent writes to each group, and returns how long that took. */
+    long commitWrites(int site, List<String> writtenGroupIds, int writeCount) {
+        long startNanos = getNowNanos();
+        awaitSuccesses(writtenGroupIds.stream()
+                .flatMap(groupId -> IntStream.range(0, writeCount).mapToObj(_ -> execute(site, createWrite(groupId))))
+                .toList());
+        return getNowNanos() - startNanos;
+    }
+
+    /** Returns the number of actions that the group has applied, from a current read through a client in {@code site}. */
+    long readCount(String groupId, int site) {
+        return Ledger.decodeCount(
+                awaitSuccesses(List.of(execute(site, createRead(groupId)))).getFirst());
+    }
+
+    List<Response> awaitSuccesses(List<PendingResponse> pendingResponses) {
+        List<Response> responses =
+                pendingResponses.stream().map(PendingResponse::awaitResponse).toList();
+        assertThat(responses).filteredOn(Response::hasError).isEmpty();
+        return responses;
+    }
+
+    ReplicaStatus describeReplica(String groupId, int site) {
+        return liveness.describeReplica(getMachine(site), groupId);
+    }
+
+    /** Checks that the healthy cluster converges with no request, and that every site then reads the model's rows. */
+    void auditCluster() {
+        liveness.checkConvergence(List.copyOf(groupIds));
+        liveness.auditRows(List.copyOf(groupIds));
+    }
+
+    /** Submits an operator's change to the node of {@code site} once, and returns null or the error. */
+    @Nullable
+    RequestError changeMembership(int site, MembershipChange.Builder change) {
+        List<Optional<RequestError>> errors = new ArrayList<>();
+        getMachine(site).changeMembership(change.build(), error -> errors.add(Optional.ofNullable(error)));
+        runUntil(() -> !errors.isEmpty());
+        return errors.getFirst().orElse(null);
+    }
+
+    void awaitSettledMembers() {
+        new MembershipChecker(cluster).awaitSettledMap();
+    }
+
+    static Timing createTiming(Duration replacementDelay, Duration scrubInterval) {
+        Timing timing = Timing.DEFAULT;
+        return new Timing(
+                timing.leaseDuration(),
+                timing.maxClockDrift(),
+                timing.procedureTimeout(),
+                timing.promotionDelay(),
+                replacementDelay,
+                timing.deduplicationWindow(),
+                scrubInterval);
+    }
+
+    static List<String> listGroupIds(int groupCount) {
+        return IntStream.range(0, groupCount).mapToObj(index -> "g" + index).toList();
+    }
+}

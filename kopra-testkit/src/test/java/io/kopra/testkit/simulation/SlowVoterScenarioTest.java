@@ -1,0 +1,45 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Schedules in which a full site answers heartbeats promptly, and votes late. */
+class SlowVoterScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+    private final List<String> groupIds = ScriptedCluster.listGroupIds(50);
+
+    @Test
+    void writesWaitForASlowVoterOnlyUntilItsFirstLateVote() {
+        writeEachGroup();
+        Runnable restoreSpeed = script.getHardware(C).slowSync.addDelay(LEASE_NANOS / 20);
+        writeEachGroup();
+        long hedgeCount = script.getCounter(A, "hedges");
+
+        for (int round = 0; round < 5; round++) {
+            writeEachGroup();
+        }
+        assertThat(script.getCounter(A, "hedges")).isPositive().isEqualTo(hedgeCount);
+
+        restoreSpeed.run();
+        writeEachGroup();
+        script.sentMessages.clear();
+        writeEachGroup();
+        assertThat(script.sentMessages)
+                .filteredOn(ScriptedCluster.SentMessage::isAccept)
+                .as("accepts, which go to two sites again")
+                .hasSize(2 * groupIds.size());
+    }
+
+    /** Takes one lease duration. */
+    private void writeEachGroup() {
+        for (String groupId : groupIds) {
+            script.submit(A, script.createWrite(groupId));
+            script.runFor(LEASE_NANOS / groupIds.size());
+        }
+    }
+}

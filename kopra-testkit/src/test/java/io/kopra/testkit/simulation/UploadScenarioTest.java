@@ -1,0 +1,74 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Key;
+import io.kopra.api.StreamedValue;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
+import io.kopra.testkit.simulation.workload.ActionRegistry;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class UploadScenarioTest {
+    private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
+
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup(
+            ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), SCRUB_INTERVAL));
+
+    @Test
+    void scrubberDeletesOnlyTheExpiredUploads() {
+        // The reference model has no writes other than its own actions.
+        script.cluster.removeObserver(script.testbed.checker());
+        long expiryMillis = SimulatedClock.START_WALL_MILLIS - StreamedValue.UPLOAD_TIMEOUT.toMillis();
+        startUpload(expiryMillis - 2);
+        startUpload(expiryMillis - 1);
+        TransactionId recentId = startUpload(expiryMillis + Duration.ofHours(1).toMillis());
+        assertThat(listKeys()).hasSize(6);
+
+        script.runFor(3 * SCRUB_INTERVAL.toNanos());
+
+        assertThat(listKeys()).containsExactly(StreamedValue.createMarkerKey(recentId), createChunkKey(recentId));
+    }
+
+    private TransactionId startUpload(long creationMillis) {
+        long id = script.testbed.registry().allocateId();
+        TransactionId uploadId = ActionRegistry.encodeTransactionId(creationMillis, id);
+        ConditionalWrite write = new ConditionalWriteBuilder()
+                .putValue(StreamedValue.createMarkerKey(uploadId), uploadId.bytes())
+                .putValue(createChunkKey(uploadId), ByteString.EMPTY)
+                .build();
+        executeRequest(script.createRequest(GROUP_ID)
+                .setCommit(script.testbed.client().createCommit(id).setConditionalWrite(write)));
+        return uploadId;
+    }
+
+    private static Key createChunkKey(TransactionId uploadId) {
+        return StreamedValue.createChunkPrefix(uploadId).appendElements(0);
+    }
+
+    private List<Key> listKeys() {
+        ReadRequest.Builder read =
+                ReadRequest.newBuilder().addQueries(Query.newBuilder().setScan(Scan.getDefaultInstance()));
+        return executeRequest(script.createRequest(GROUP_ID).setRead(read)).getResults(0).getRowsList().stream()
+                .map(row -> Key.fromBytes(row.getKey()))
+                .toList();
+    }
+
+    private Response executeRequest(Request.Builder request) {
+        return script.awaitSuccesses(List.of(script.execute(A, request.build())))
+                .getFirst();
+    }
+}

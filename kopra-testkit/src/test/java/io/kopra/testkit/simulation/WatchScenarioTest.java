@@ -1,0 +1,71 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Change;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.WatchRequest;
+import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import org.junit.jupiter.api.Test;
+
+/** Schedules in which a watch at a witness could miss a change, or wait although it can no longer see changes. */
+class WatchScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void waitingWatchSeesTheFirstCommitOfANewLeader() {
+        PendingResponse watch = startWatch(E);
+        script.getMachine(A).cutPower();
+        long position = script.commitWrite(B);
+        assertThat(watch.awaitResponse().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(position);
+    }
+
+    @Test
+    void waitingWatchReportsThatItsNodeIsCutOff() {
+        PendingResponse watch = startWatch(E);
+        script.isolateSites(E);
+        script.runFor(LEASE_NANOS);
+        assertThat(watch.isAnswered()).isTrue();
+        assertThat(watch.awaitResponse().getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+    }
+
+    @Test
+    void watchAtReplicaThatCannotCatchUpFailsInsteadOfReportingNoChange() {
+        script.dropMessages(sent -> sent.receiverSite() == C);
+        script.commitWrite(A);
+        script.runFor(2 * LEASE_NANOS);
+        PendingResponse watch = startWatch(C);
+        script.runFor(LEASE_NANOS);
+        assertThat(watch.isAnswered()).isTrue();
+        assertThat(watch.awaitResponse().getError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void watchAtWitnessThatGetsNoEntriesSeesTheChange() {
+        script.dropMessages(sent -> sent.receiverSite() == E);
+        PendingResponse watch = startWatch(E);
+        long position = script.commitWrite(A);
+        assertThat(watch.awaitResponse().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(position);
+    }
+
+    private PendingResponse startWatch(int site) {
+        PendingResponse watch = script.submit(
+                site,
+                script.createRequest(GROUP_ID)
+                        .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                        .build());
+        script.runFor(LEASE_NANOS / 4);
+        assertThat(watch.isAnswered()).isFalse();
+        return watch;
+    }
+}

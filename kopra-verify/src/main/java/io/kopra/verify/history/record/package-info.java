@@ -1,2 +1,0 @@
-/** The workload that produces a history. It uses only the public client. */
-package io.kopra.verify.history.record;

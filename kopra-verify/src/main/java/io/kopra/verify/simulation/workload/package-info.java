@@ -1,2 +1,0 @@
-/** The clients of a run, and the data that they write. */
-package io.kopra.verify.simulation.workload;

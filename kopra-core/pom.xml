@@ -7,6 +7,7 @@
 
   <dependencies>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-api</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
   </dependencies>
 
   <build>

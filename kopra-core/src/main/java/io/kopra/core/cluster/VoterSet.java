@@ -17,10 +17,15 @@ public final class VoterSet {
     int sitesLackingProcedures;
     boolean hasHeardFromPeer;
 
+    // Maintained by Standby: by site, its first shard on standby; and the lowest of those.
+    final int[] firstStandbyShards;
+    int minStandbyShard = Integer.MAX_VALUE;
+
     VoterSet(Shard record, int ownSite, @Nullable Peer[] peers) {
         this.record = record;
         this.ownSite = ownSite;
         this.peers = peers;
+        firstStandbyShards = new int[peers.length];
     }
 
     public long getEpoch() {
@@ -69,6 +74,32 @@ public final class VoterSet {
     /** Returns the voting sites that are this node or a peer that has replied lately. */
     public int getResponsiveSites() {
         return selectSites(peer -> peer.isResponsive);
+    }
+
+    /**
+     * Returns the sites that have returned from an outage and have yet to catch up in {@code shard}. Requests avoid them as
+     * they did during the outage, unless the other sites are too few to commit. It affects only speed.
+     */
+    public int getStandbySites(int shard) {
+        if (shard < minStandbyShard) {
+            return 0;
+        }
+        int standbySites = 0;
+        for (int site = 0; site < peers.length; site++) {
+            standbySites |= shard >= firstStandbyShards[site] ? SiteSets.of(site) : 0;
+        }
+        int otherSites = getWritableSites(false) & getResponsiveSites() & ~standbySites;
+        return SiteSets.countSites(otherSites) >= getMajority() ? standbySites : 0;
+    }
+
+    /** Like {@link #getStandbySites}, without this node's site. */
+    public int getStandbyPeerSites(int shard) {
+        return SiteSets.remove(getStandbySites(shard), ownSite);
+    }
+
+    /** Returns whether this node's site is among {@link #getStandbySites}. */
+    public boolean isOnStandby(int shard) {
+        return SiteSets.contains(getStandbySites(shard), ownSite);
     }
 
     /** Returns the sites that lack a procedure which a majority of the sites have installed. */

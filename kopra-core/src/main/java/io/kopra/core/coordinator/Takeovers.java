@@ -77,7 +77,9 @@ public final class Takeovers {
             if (holderSite == topology.getSite()) {
                 holdsTerm = true;
             } else if (isCandidate
-                    && (originSite == topology.getSite() || !SiteSets.contains(voters.getLiveSites(), holderSite))) {
+                    && (originSite == topology.getSite()
+                            ? !voters.isOnStandby(shard)
+                            : !SiteSets.contains(voters.getLiveSites(), holderSite))) {
                 terms.raiseTerm(shard, originSite, unusedTerm);
                 runtime.countEvent(EventCounts.Event.STARTED_TERMS);
                 holdsTerm = true;

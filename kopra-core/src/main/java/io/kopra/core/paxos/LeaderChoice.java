@@ -43,6 +43,7 @@ public final class LeaderChoice {
                 && !runtime.isDiskFull()
                 && !voters.mayLackProcedures()
                 && detector.isStable()
+                && !voters.isOnStandby(replica.getShard())
                 && terms.getHolderSite(replica.getShard(), topology.getSite()) == topology.getSite()
                 && leases.hasMajorityGrant(voters);
     }
@@ -69,6 +70,7 @@ public final class LeaderChoice {
         if (replica.getPromisedBallot().getRound() > 0 && SiteSets.contains(candidates, ballotSite)) {
             return ballotSite;
         }
+        candidates = preferSites(candidates, ~voters.getStandbySites(replica.getShard()));
         // While the full sites change, the preferred ones may have no rows yet. A write that this site passed on could
         // not return, and would elect a demoted site while other writes elect this one (journal/contention.md).
         if (placement.getReplicaChangePosition() > Math.max(1, replica.getStablePosition())

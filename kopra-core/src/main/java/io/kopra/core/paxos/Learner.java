@@ -1,6 +1,7 @@
 package io.kopra.core.paxos;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Fetch;
@@ -64,6 +65,10 @@ public final class Learner {
      * the busiest groups lack the most entries, and all of them are used within seconds (journal/catch-up.md).
      */
     public boolean tryAdmitOptionalFetch(Replica replica) {
+        VoterSet voters = groupMessenger.localVoter().findVoters(replica);
+        if (voters == null || voters.isOnStandby(replica.getShard())) {
+            return false; // The log stream has the entries at a lower cost.
+        }
         long entryCount = replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition();
         return runtime.getNowNanos() >= replica.getActivity().nextFetchNanos
                 && (entryCount <= MAX_UNPACED_ENTRIES || pacer.test(entryCount));

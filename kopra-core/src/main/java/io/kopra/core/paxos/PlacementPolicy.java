@@ -186,7 +186,8 @@ public final class PlacementPolicy {
         Activity activity = replica.getActivity();
         int[] readCounts = activity.forwardedReadCounts;
         if (readCounts != null || (placement.getReaderSites() & ~readerSites) != 0) {
-            int liveSites = SiteSets.remove(voters.getLiveSites(), topology.getSite());
+            int liveSites = SiteSets.remove(voters.getLiveSites(), topology.getSite())
+                    & ~voters.getStandbySites(replica.getShard());
             for (int site = 0; site < voters.getSiteCount(); site++) {
                 if (SiteSets.contains(liveSites, site) && isFrequentReader(replica, placement, site)) {
                     readerSites |= SiteSets.of(site);

@@ -120,7 +120,7 @@ public final class Replicator {
         Replication replication = startReplication(replica, voters, VoteTally.NO_POSITION);
         // With no tail to commit, the first write announces the ballot. If there is none, the retry does.
         if (!adoptedTail.isEmpty() || !expectsWrite) {
-            sendAccept(replica, replication, getFollowerSites(), firstPosition);
+            sendAccept(replica, replication, getFollowerSites() & ~findOmittedSites(replica), firstPosition);
         }
     }
 
@@ -152,7 +152,8 @@ public final class Replicator {
         acceptor.acceptEntries(replica, replication.ballot, firstPosition, entries, recipients);
         replication.tailBytes += countBytes(entries);
         int pushedSites = lacksLongLog ? 0 : laggingSites;
-        sendAccept(replica, replication, getFollowerSites() & ~replication.skippedSites & ~pushedSites, firstPosition);
+        int excludedSites = replication.skippedSites | pushedSites | findOmittedSites(replica);
+        sendAccept(replica, replication, getFollowerSites() & ~excludedSites, firstPosition);
         for (int sites = pushedSites; sites != 0; sites &= sites - 1) {
             sendRetainedLog(replica, replication, Integer.numberOfTrailingZeros(sites));
         }
@@ -167,7 +168,15 @@ public final class Replicator {
         VoterSet voters = localVoter.getVoters(replica);
         return Placements.getRowSites(replica.getPlacement())
                 & voters.getLiveSites()
+                & ~voters.getStandbySites(replica.getShard())
                 & ~grantor.findCaughtUpSites(voters);
+    }
+
+    /** Returns the standby sites that get no message about the group before a retry, because no commit waits for them. */
+    private int findOmittedSites(Replica replica) {
+        Placement placement = replica.getPlacement();
+        return localVoter.getVoters(replica).getStandbyPeerSites(replica.getShard())
+                & ~(placement.getReaderSites() | placement.getSuccessorSites());
     }
 
     /** Sends the retained entries and then the tail, which saves the round trip in which {@code site} would ask. */
@@ -352,7 +361,8 @@ public final class Replicator {
         }
         commitEntries(replica, replication);
         VoterSet voters = localVoter.getVoters(replica);
-        int liveSites = voters.getLiveSites() & ~replication.skippedSites;
+        int liveSites =
+                voters.getLiveSites() & ~replication.skippedSites & ~voters.getStandbyPeerSites(replica.getShard());
         long[] appliedPositions = retention.getAppliedPositions(replica, voters);
         long position = replica.getCommitPosition();
         for (int site = 0; site < appliedPositions.length; site++) {
@@ -397,7 +407,8 @@ public final class Replicator {
         Committed notice = new Committed(replica.getGroupId(), replication.ballot, position);
         int rowSites = Placements.getRowSites(replica.getPlacement());
         messenger.sendToSites(localVoter.getVoters(replica), otherReaders, Lane.LIVE, notice);
-        groupMessenger.sendLazily(replica, rowSites & getFollowerSites() & ~otherReaders, notice);
+        groupMessenger.sendLazily(
+                replica, rowSites & getFollowerSites() & ~otherReaders & ~findOmittedSites(replica), notice);
     }
 
     /**
@@ -439,7 +450,7 @@ public final class Replicator {
         }
         groupMessenger.sendLazily(
                 replica,
-                ~replication.skippedSites,
+                ~replication.skippedSites & ~findOmittedSites(replica),
                 new Settled(replica.getGroupId(), stablePosition, replication.votes.getAcceptedSites(position), held));
         if (position == replica.getLastPosition()) {
             replications.removeState(replica);

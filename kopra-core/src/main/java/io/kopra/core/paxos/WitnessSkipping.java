@@ -39,7 +39,9 @@ final class WitnessSkipping {
         }
         int rowSites = Placements.getRowSites(state.getPlacement());
         int witnesses = (SiteSets.of(voters.getSiteCount()) - 1) & ~rowSites;
-        int readySites = voters.getWritableSites(runtime.isDiskFull()) & voters.getResponsiveSites();
+        int readySites = voters.getWritableSites(runtime.isDiskFull())
+                & voters.getResponsiveSites()
+                & ~voters.getStandbyPeerSites(replica.getShard());
         if (witnesses == 0 || (rowSites & ~readySites) != 0) {
             return 0;
         }

@@ -69,9 +69,9 @@ public final class ShardTerms {
         return durableTable;
     }
 
-    /** Returns a term of this site above every term of {@code originSite}, so that shards that take it form one range. */
+    /** Returns a term of this site above the other sites' terms of {@code originSite}, so that shards that take it form one range. */
     public int computeUnusedTerm(int originSite) {
-        return Ballots.computeSiteTerm(originSite, topology.getSite(), maxTerms[originSite] + 1);
+        return Ballots.computeSiteTerm(originSite, topology.getSite(), maxTerms[originSite]);
     }
 
     /** Takes effect at once. The caller must call {@link #saveTerms} . */

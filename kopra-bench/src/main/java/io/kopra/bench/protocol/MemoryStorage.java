@@ -1,8 +1,10 @@
 package io.kopra.bench.protocol;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.Mutation;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
@@ -12,6 +14,7 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.wire.RecordCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -99,8 +102,8 @@ final class MemoryStorage implements Storage, StoreSnapshot {
     }
 
     @Override
-    public @Nullable ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
-        return getRows(groupKey).get(key);
+    public GroupRows openGroup(byte[] groupKey, ReadMode mode) {
+        return new MapRows(getRows(UnsafeByteOperations.unsafeWrap(groupKey)));
     }
 
     @Override
@@ -108,15 +111,28 @@ final class MemoryStorage implements Storage, StoreSnapshot {
         visitRows(getTable(table).subMap(start, true, end, false), isReverse, visitor);
     }
 
-    @Override
-    public void scanRows(
-            ByteString groupKey,
-            ByteString start,
-            ByteString end,
-            boolean isReverse,
-            ReadMode mode,
-            RowVisitor visitor) {
-        visitRows(getRows(groupKey).subMap(start, true, end, false), isReverse, visitor);
+    private record MapRows(NavigableMap<ByteString, ByteString> rows) implements GroupRows {
+        @Override
+        public void readValue(byte[] key, ValueSink sink) {
+            ByteString value = rows.get(UnsafeByteOperations.unsafeWrap(key));
+            if (value != null) {
+                ByteBuffer buffer = value.asReadOnlyByteBuffer();
+                sink.acceptValue(buffer, buffer.position(), value.size());
+            }
+        }
+
+        @Override
+        public void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink) {
+            visitRows(
+                    rows.subMap(
+                            UnsafeByteOperations.unsafeWrap(start), true, UnsafeByteOperations.unsafeWrap(end), false),
+                    isReverse,
+                    (key, value) -> sink.acceptRow(
+                            key.concat(value).asReadOnlyByteBuffer().slice(), 0, key.size(), key.size(), value.size()));
+        }
+
+        @Override
+        public void close() {}
     }
 
     private static void visitRows(NavigableMap<ByteString, ByteString> rows, boolean isReverse, RowVisitor visitor) {

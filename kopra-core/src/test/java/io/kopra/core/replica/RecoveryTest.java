@@ -3,6 +3,7 @@ package io.kopra.core.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
@@ -88,18 +89,7 @@ class RecoveryTest {
         }
 
         @Override
-        public ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
-            throw new AssertionError("Recovery reads no rows");
-        }
-
-        @Override
-        public void scanRows(
-                ByteString groupKey,
-                ByteString start,
-                ByteString end,
-                boolean isReverse,
-                ReadMode mode,
-                RowVisitor visitor) {
+        public GroupRows openGroup(byte[] groupKey, ReadMode mode) {
             throw new AssertionError("Recovery reads no rows");
         }
 

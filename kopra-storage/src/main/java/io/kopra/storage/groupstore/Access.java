@@ -13,6 +13,10 @@ enum Access {
     CHECKPOINT;
 
     static Access fromMode(ReadMode mode) {
-        return mode == ReadMode.CACHE_ONLY ? CACHE_ONLY : BLOCKING;
+        return switch (mode) {
+            case CACHE_ONLY -> CACHE_ONLY;
+            case BLOCKING -> BLOCKING;
+            case UNCACHED -> CHECKPOINT;
+        };
     }
 }

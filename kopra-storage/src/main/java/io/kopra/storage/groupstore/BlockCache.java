@@ -1,9 +1,10 @@
 package io.kopra.storage.groupstore;
 
+import io.kopra.core.environment.CacheLines;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class BlockCache implements AutoCloseable {
     private static final int MAX_CHUNK_BYTES = 256 << 10;
     private static final int MIN_CHUNK_COUNT = 16;
-    private static final int CHUNKS_PER_BLOCK = 32;
+
+    /** Few buffers, so that their heap objects stay in the processor's caches. */
+    private static final int BLOCK_SHIFT = 30;
+
     private static final int BYTES_PER_SLOT = 192;
     private static final int SLOTS_PER_BUCKET = 8;
+
+    /** Aligns the buckets with cache lines in a large array, whose elements start 16 bytes after one. */
+    private static final int FIRST_SLOT_INDEX = 6;
+
+    /** Covers a root, or the slots and keys of a small page. */
+    private static final int PREFETCHED_BYTES = 112;
+
     private static final double MAX_LIVE_FRACTION = 0.85;
 
     /** Bounds the work of one insertion. */
@@ -34,7 +45,7 @@ final class BlockCache implements AutoCloseable {
     private static final int CREDITS_FIELD = 13;
     private static final int HEADER_BYTES = 14;
 
-    /** A slot is 0, or a nonzero tag of the key's hash above the entry's location. */
+    /** A slot is 0, or a nonzero tag of the key's hash above the entry's location, its offset in all blocks together. */
     private static final int LOCATION_BITS = 44;
 
     private static final long LOCATION_MASK = (1L << LOCATION_BITS) - 1;
@@ -42,37 +53,34 @@ final class BlockCache implements AutoCloseable {
     /** Added to the pin count of a chunk while its entries move. */
     private static final int RECYCLING = Integer.MIN_VALUE / 2;
 
-    private static final class Chunk {
-        final AtomicInteger pinCount = new AtomicInteger();
-        final ByteBuffer buffer;
-        int usedBytes;
-
-        Chunk(ByteBuffer buffer) {
-            this.buffer = buffer;
-        }
-    }
-
-    private final MemorySource memory;
     private final int chunkBytes;
     private final int chunkShift;
-    private final Chunk[] chunks;
     private final AtomicLongArray slots;
     private final int bucketCount;
     private final List<MemorySource.Block> blocks = new ArrayList<>();
-    private int allocatedChunkCount;
+    private final ByteBuffer[] buffers;
+
+    // By chunk.
+    private final AtomicIntegerArray pinCounts;
+    private final int[] usedBytes;
+
+    private int residentChunkCount = 1;
     private int currentChunkIndex;
     private long liveBytes;
     private int replacementCount;
 
     BlockCache(MemorySource memory, long capacityBytes) {
-        this.memory = memory;
         this.bucketCount = Math.clamp(capacityBytes / BYTES_PER_SLOT / SLOTS_PER_BUCKET, 1, 1 << 24);
-        this.slots = new AtomicLongArray(bucketCount * SLOTS_PER_BUCKET);
+        this.slots = new AtomicLongArray(FIRST_SLOT_INDEX + bucketCount * SLOTS_PER_BUCKET);
         long entryBytes = capacityBytes - (long) Long.BYTES * slots.length();
         this.chunkBytes = Integer.highestOneBit((int) Math.min(MAX_CHUNK_BYTES, entryBytes / MIN_CHUNK_COUNT));
         this.chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
-        this.chunks = new Chunk[(int) (entryBytes / chunkBytes)];
-        allocateChunks();
+        this.usedBytes = new int[(int) (entryBytes / chunkBytes)];
+        this.pinCounts = new AtomicIntegerArray(usedBytes.length);
+        for (long remainingBytes = getCapacityBytes(); remainingBytes > 0; remainingBytes -= 1 << BLOCK_SHIFT) {
+            blocks.add(memory.allocateBlock((int) Math.min(remainingBytes, 1 << BLOCK_SHIFT)));
+        }
+        this.buffers = blocks.stream().map(MemorySource.Block::buffer).toArray(ByteBuffer[]::new);
     }
 
     /** Returns the pinned entry, or null. Only a lookup that {@code isUse} protects the entry from eviction. */
@@ -85,58 +93,84 @@ final class BlockCache implements AutoCloseable {
             if ((slot & ~LOCATION_MASK) != getTag(hash)) {
                 continue;
             }
-            Chunk chunk = getChunk(slot);
+            ByteBuffer buffer = getBuffer(slot);
             int offset = getOffset(slot);
+            int chunkIndex = getChunkIndex(slot);
             // Entries of a pinned chunk do not move, so an unchanged slot still points at the start of one.
-            if (chunk.pinCount.getAndIncrement() >= 0
+            if (pinCounts.getAndIncrement(chunkIndex) >= 0
                     && slots.get(index) == slot
-                    && chunk.buffer.getLong(offset + KEY_FIELD) == key) {
-                int sizeBytes = chunk.buffer.getInt(offset + LENGTH_FIELD);
-                int credits = chunk.buffer.get(offset + CREDITS_FIELD);
+                    && buffer.getLong(offset + KEY_FIELD) == key) {
+                int sizeBytes = buffer.getInt(offset + LENGTH_FIELD);
+                int credits = buffer.get(offset + CREDITS_FIELD);
                 if (isUse && credits < MAX_CREDITS) {
-                    chunk.buffer.put(offset + CREDITS_FIELD, (byte) Math.max(credits + 1, computeCredits(sizeBytes)));
+                    buffer.put(offset + CREDITS_FIELD, (byte) Math.max(credits + 1, computeCredits(sizeBytes)));
                 }
-                return new PinnedBytes(chunk.buffer, offset + HEADER_BYTES, sizeBytes, chunk.pinCount);
+                return new PinnedBytes(buffer, offset + HEADER_BYTES, sizeBytes, pinCounts, chunkIndex);
             }
-            chunk.pinCount.decrementAndGet();
+            pinCounts.decrementAndGet(chunkIndex);
         }
         return null;
     }
 
+    /** Returns false if {@code key} has no entry, and rarely true then. It reads only the key's bucket. */
+    boolean mayContain(long key) {
+        return findLikelySlot(key) != 0;
+    }
+
+    /** Starts the first cache miss of any operation on {@code key}. */
+    void prefetchBucket(long key) {
+        long _ = slots.getOpaque(getFirstSlot(mixKey(key)));
+    }
+
+    /** Overlaps the cache misses of finding the first {@code keyCount} of {@code keys}, and of reading their first bytes. */
+    void prefetchEntries(long[] keys, int keyCount) {
+        for (int index = 0; index < keyCount; index++) {
+            prefetchBucket(keys[index]);
+        }
+        for (int index = 0; index < keyCount; index++) {
+            long slot = findLikelySlot(keys[index]);
+            if (slot != 0) {
+                int _ = pinCounts.getOpaque(getChunkIndex(slot));
+                CacheLines.loadRange(getBuffer(slot), getOffset(slot), PREFETCHED_BYTES);
+            }
+        }
+    }
+
     /** Removes the entry of {@code key}, and adds the first {@code sizeBytes} of {@code content} if there is room. */
     synchronized void putEntry(long key, byte[] content, int sizeBytes) {
-        removeEntry(key);
+        prefetchBucket(key);
         int entryBytes = HEADER_BYTES + sizeBytes;
         if (entryBytes > chunkBytes / 4 || !makeRoom(entryBytes)) {
+            removeEntry(key);
             return;
         }
-        Chunk chunk = chunks[currentChunkIndex];
-        int offset = chunk.usedBytes;
-        chunk.buffer
+        long slot = createSlot(key, usedBytes[currentChunkIndex]);
+        int offset = getOffset(slot);
+        getBuffer(slot)
                 .putLong(offset + KEY_FIELD, key)
                 .putInt(offset + LENGTH_FIELD, sizeBytes)
                 .put(offset + IS_LIVE_FIELD, (byte) 1)
                 .put(offset + CREDITS_FIELD, (byte) computeCredits(sizeBytes))
                 .put(offset + HEADER_BYTES, content, 0, sizeBytes);
-        chunk.usedBytes += entryBytes;
+        usedBytes[currentChunkIndex] += entryBytes;
         liveBytes += entryBytes;
-        slots.set(acquireSlot(key), createSlot(key, offset));
+        replaceSlot(chooseSlot(key), slot);
     }
 
     /** Returns whether the cache is well below the size at which it evicts. */
     synchronized boolean hasSpareRoom() {
-        return liveBytes < (long) chunks.length * chunkBytes / 2;
+        return liveBytes < getCapacityBytes() / 2;
     }
 
     synchronized void removeEntry(long key) {
         int index = findSlot(key);
         if (index >= 0) {
-            clearSlot(index);
+            replaceSlot(index, 0);
         }
     }
 
     synchronized long getMemoryBytes() {
-        return (long) allocatedChunkCount * chunkBytes + (long) Long.BYTES * slots.length();
+        return (long) residentChunkCount * chunkBytes + (long) Long.BYTES * slots.length();
     }
 
     /** No lookup may run during or after this call. */
@@ -146,43 +180,38 @@ final class BlockCache implements AutoCloseable {
         blocks.clear();
     }
 
+    private long getCapacityBytes() {
+        return (long) usedBytes.length * chunkBytes;
+    }
+
     private static int computeCredits(int sizeBytes) {
         return Math.min(MAX_CREDITS, BYTES_WITH_ONE_CREDIT / (HEADER_BYTES + sizeBytes));
     }
 
     private boolean makeRoom(int entryBytes) {
-        for (int count = 0; chunks[currentChunkIndex].usedBytes + entryBytes > chunkBytes; count++) {
+        for (int count = 0; usedBytes[currentChunkIndex] + entryBytes > chunkBytes; count++) {
             if (count == MAX_RECYCLED_CHUNKS) {
                 return false;
             }
-            currentChunkIndex = (currentChunkIndex + 1) % chunks.length;
-            if (currentChunkIndex == allocatedChunkCount) {
-                allocateChunks();
-            }
-            Chunk chunk = chunks[currentChunkIndex];
-            if (chunk.pinCount.compareAndSet(0, RECYCLING)) {
-                compactChunk(chunk);
-                chunk.pinCount.addAndGet(-RECYCLING);
+            currentChunkIndex = (currentChunkIndex + 1) % usedBytes.length;
+            if (currentChunkIndex == residentChunkCount) {
+                residentChunkCount++;
+            } else if (pinCounts.compareAndSet(currentChunkIndex, 0, RECYCLING)) {
+                compactCurrentChunk();
+                pinCounts.addAndGet(currentChunkIndex, -RECYCLING);
             }
         }
         return true;
     }
 
-    private void allocateChunks() {
-        int count = Math.min(CHUNKS_PER_BLOCK, chunks.length - allocatedChunkCount);
-        MemorySource.Block block = memory.allocateBlock(count * chunkBytes);
-        blocks.add(block);
-        for (int index = 0; index < count; index++) {
-            chunks[allocatedChunkCount++] = new Chunk(block.buffer().slice(index * chunkBytes, chunkBytes));
-        }
-    }
-
-    private void compactChunk(Chunk chunk) {
-        boolean keepsAll = liveBytes < MAX_LIVE_FRACTION * chunks.length * chunkBytes;
-        ByteBuffer buffer = chunk.buffer;
-        prefetchSlots(chunk);
+    private void compactCurrentChunk() {
+        boolean keepsAll = liveBytes < MAX_LIVE_FRACTION * getCapacityBytes();
+        long chunkLocation = (long) currentChunkIndex << chunkShift;
+        ByteBuffer buffer = getBuffer(chunkLocation).slice(getOffset(chunkLocation), chunkBytes);
+        int endOffset = usedBytes[currentChunkIndex];
+        prefetchSlots(buffer, endOffset);
         int keptBytes = 0;
-        for (int offset = 0, entryBytes; offset < chunk.usedBytes; offset += entryBytes) {
+        for (int offset = 0, entryBytes; offset < endOffset; offset += entryBytes) {
             entryBytes = HEADER_BYTES + buffer.getInt(offset + LENGTH_FIELD);
             long key = buffer.getLong(offset + KEY_FIELD);
             int index = buffer.get(offset + IS_LIVE_FIELD) == 0 ? -1 : findSlot(key);
@@ -193,7 +222,7 @@ final class BlockCache implements AutoCloseable {
             if (!keepsAll) {
                 int credits = buffer.get(offset + CREDITS_FIELD);
                 if (credits == 0) {
-                    clearSlot(index);
+                    replaceSlot(index, 0);
                     continue;
                 }
                 buffer.put(offset + CREDITS_FIELD, (byte) (credits - 1));
@@ -204,64 +233,91 @@ final class BlockCache implements AutoCloseable {
             }
             keptBytes += entryBytes;
         }
-        chunk.usedBytes = keptBytes;
+        usedBytes[currentChunkIndex] = keptBytes;
     }
 
-    /** Nothing in this loop waits for a slot, so the processor's cache misses overlap. */
-    private void prefetchSlots(Chunk chunk) {
-        ByteBuffer buffer = chunk.buffer;
-        for (int offset = 0; offset < chunk.usedBytes; offset += HEADER_BYTES + buffer.getInt(offset + LENGTH_FIELD)) {
-            long _ = slots.getOpaque(getFirstSlot(mixKey(buffer.getLong(offset + KEY_FIELD))));
+    /** Loads the chunk sequentially, because each header locates the next one, and then the buckets of its live entries. */
+    private void prefetchSlots(ByteBuffer chunk, int endOffset) {
+        CacheLines.loadRange(chunk, 0, chunkBytes);
+        for (int offset = 0; offset < endOffset; offset += HEADER_BYTES + chunk.getInt(offset + LENGTH_FIELD)) {
+            if (chunk.get(offset + IS_LIVE_FIELD) != 0) {
+                prefetchBucket(chunk.getLong(offset + KEY_FIELD));
+            }
         }
     }
 
+    /** Returns the first slot with the tag of {@code key}, or 0. */
+    private long findLikelySlot(long key) {
+        long hash = mixKey(key);
+        int firstSlot = getFirstSlot(hash);
+        for (int index = firstSlot; index < firstSlot + SLOTS_PER_BUCKET; index++) {
+            long slot = slots.getOpaque(index);
+            if ((slot & ~LOCATION_MASK) == getTag(hash)) {
+                return slot;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the index of the slot of {@code key}, or -1. */
     private int findSlot(long key) {
         long hash = mixKey(key);
         int firstSlot = getFirstSlot(hash);
         for (int index = firstSlot; index < firstSlot + SLOTS_PER_BUCKET; index++) {
             long slot = slots.getPlain(index);
             if ((slot & ~LOCATION_MASK) == getTag(hash)
-                    && getChunk(slot).buffer.getLong(getOffset(slot) + KEY_FIELD) == key) {
+                    && getBuffer(slot).getLong(getOffset(slot) + KEY_FIELD) == key) {
                 return index;
             }
         }
         return -1;
     }
 
-    /** Returns an empty slot for {@code key}, and evicts an entry if its bucket has none. */
-    private int acquireSlot(long key) {
+    /** Returns the index of the slot of {@code key}, or else of an empty one, or else of any in its bucket. */
+    private int chooseSlot(long key) {
+        int ownIndex = findSlot(key);
+        if (ownIndex >= 0) {
+            return ownIndex;
+        }
         int firstSlot = getFirstSlot(mixKey(key));
         for (int index = firstSlot; index < firstSlot + SLOTS_PER_BUCKET; index++) {
             if (slots.getPlain(index) == 0) {
                 return index;
             }
         }
-        int index = firstSlot + (replacementCount++ & (SLOTS_PER_BUCKET - 1));
-        clearSlot(index);
-        return index;
+        return firstSlot + (replacementCount++ & (SLOTS_PER_BUCKET - 1));
     }
 
-    private void clearSlot(int index) {
-        long slot = slots.getAndSet(index, 0);
-        ByteBuffer buffer = getChunk(slot).buffer;
-        buffer.put(getOffset(slot) + IS_LIVE_FIELD, (byte) 0);
-        liveBytes -= HEADER_BYTES + buffer.getInt(getOffset(slot) + LENGTH_FIELD);
+    private void replaceSlot(int index, long slot) {
+        long previous = slots.getPlain(index);
+        slots.setRelease(index, slot);
+        if (previous != 0) {
+            ByteBuffer buffer = getBuffer(previous);
+            buffer.put(getOffset(previous) + IS_LIVE_FIELD, (byte) 0);
+            liveBytes -= HEADER_BYTES + buffer.getInt(getOffset(previous) + LENGTH_FIELD);
+        }
     }
 
-    private long createSlot(long key, int offset) {
-        return getTag(mixKey(key)) | (long) currentChunkIndex << chunkShift | offset;
+    /** {@code chunkOffset} is the entry's offset in the current chunk. */
+    private long createSlot(long key, int chunkOffset) {
+        return getTag(mixKey(key)) | (long) currentChunkIndex << chunkShift | chunkOffset;
     }
 
-    private Chunk getChunk(long slot) {
-        return chunks[(int) ((slot & LOCATION_MASK) >>> chunkShift)];
+    private int getChunkIndex(long slot) {
+        return (int) ((slot & LOCATION_MASK) >>> chunkShift);
     }
 
-    private int getOffset(long slot) {
-        return (int) slot & (chunkBytes - 1);
+    private ByteBuffer getBuffer(long slot) {
+        return buffers[(int) ((slot & LOCATION_MASK) >>> BLOCK_SHIFT)];
+    }
+
+    /** Returns the entry's offset in its buffer. */
+    private static int getOffset(long slot) {
+        return (int) slot & ((1 << BLOCK_SHIFT) - 1);
     }
 
     private int getFirstSlot(long hash) {
-        return (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
+        return FIRST_SLOT_INDEX + (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
     }
 
     private static long getTag(long hash) {

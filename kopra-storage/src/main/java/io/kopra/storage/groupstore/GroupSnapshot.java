@@ -1,7 +1,7 @@
 package io.kopra.storage.groupstore;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.environment.CacheMissException;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
@@ -29,54 +29,29 @@ final class GroupSnapshot implements StoreSnapshot {
     }
 
     @Override
-    public @Nullable ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
+    public GroupRows openGroup(byte[] groupKey, ReadMode mode) {
+        GroupKey group = new GroupKey(groupKey);
         ReadGate gate = beginRead();
         try {
-            GroupKey group = new GroupKey(groupKey.toByteArray());
-            Access access = Access.fromMode(mode);
-            List<MemtableRows> layers = new ArrayList<>(2);
-            boolean isDeleted = collectGroupLayers(group, layers);
-            return getLayeredValue(
-                    layers,
-                    key.toByteArray(),
-                    keyBytes -> reader.getRow(readRoot(group, isDeleted, access), keyBytes, access));
-        } finally {
+            roots.prefetchBucket(group);
+            return new GroupReader(this, reader, group, Access.fromMode(mode), gate);
+        } catch (RuntimeException | Error e) {
             gate.exitGate();
+            throw e;
         }
     }
 
+    /** Each stage loads what the next one needs to compute its addresses. */
     @Override
-    public void scanRows(
-            ByteString groupKey,
-            ByteString start,
-            ByteString end,
-            boolean isReverse,
-            ReadMode mode,
-            RowVisitor visitor) {
-        KeyRange range = new KeyRange(start.toByteArray(), end.toByteArray());
-        byte[] exitBound = range.getExitBound(isReverse);
+    public void prefetchGroups(List<byte[]> groupKeys) {
+        List<GroupKey> groups = new ArrayList<>(groupKeys.size());
+        for (byte[] groupKey : groupKeys) {
+            groups.add(new GroupKey(groupKey));
+        }
         ReadGate gate = beginRead();
         try {
-            GroupKey group = new GroupKey(groupKey.toByteArray());
-            Access access = Access.fromMode(mode);
-            List<MemtableRows> layers = new ArrayList<>(2);
-            GroupRoot root = readRoot(group, collectGroupLayers(group, layers), access);
-            try (MergeCursor cursor = new MergeCursor(layers, isReverse)) {
-                for (PageRef delta : root.deltas()) {
-                    cursor.addOlderLayer(new TreeCursor(reader, access, delta, isReverse, exitBound));
-                }
-                if (root.tree() != null) {
-                    cursor.addOlderLayer(new TreeCursor(reader, access, root.tree(), isReverse, exitBound));
-                }
-                cursor.seekKey(range.getEntryBound(isReverse));
-                while (cursor.isBefore(exitBound) && cursor.visitRow(visitor)) {
-                    if (access == Access.CACHE_ONLY && cursor.skippedCount > RowCursor.FREE_SKIP_COUNT) {
-                        throw CacheMissException.INSTANCE;
-                    }
-                    cursor.advanceRow();
-                }
-                generation.active().addSkippedKeys(cursor.countSkippedKeys());
-            }
+            roots.prefetchRoots(groups);
+            roots.prefetchPages(groups);
         } finally {
             gate.exitGate();
         }
@@ -123,7 +98,7 @@ final class GroupSnapshot implements StoreSnapshot {
                             generation.checkpoint().view(),
                             indexTable,
                             new KeyRange(start.toByteArray(), end.toByteArray()));
-            generation.active().addSkippedKeys(writes.countSkippedKeys());
+            addSkippedKeys(writes);
         } finally {
             gate.exitGate();
         }
@@ -147,8 +122,16 @@ final class GroupSnapshot implements StoreSnapshot {
         return gate;
     }
 
-    private GroupRoot readRoot(GroupKey group, boolean isDeleted, Access access) {
-        return isDeleted ? GroupRoot.EMPTY : roots.readRoot(group, generation.checkpoint(), access);
+    void addSkippedKeys(MergeCursor cursor) {
+        generation.active().addSkippedKeys(cursor.countSkippedKeys());
+    }
+
+    GroupRoot readRoot(GroupKey group, Access access) {
+        Memtable frozen = generation.frozen();
+        return isGroupDeleted(generation.active(), activeLimit, group)
+                        || (frozen != null && isGroupDeleted(frozen, frozen.getPublishedBytes(), group))
+                ? GroupRoot.EMPTY
+                : roots.readRoot(group, generation.checkpoint(), access);
     }
 
     private static @Nullable ByteString getLayeredValue(
@@ -165,18 +148,25 @@ final class GroupSnapshot implements StoreSnapshot {
         return checkpointReader.apply(key);
     }
 
-    /** Adds the group's lists, newest first, and returns whether the group was deleted after the checkpoint. */
-    private boolean collectGroupLayers(GroupKey group, List<MemtableRows> layers) {
+    /** Returns the group's rows in the memtables, newest first. */
+    List<MemtableRows> listGroupLayers(GroupKey group) {
         Memtable frozen = generation.frozen();
-        return collectGroupLayer(generation.active(), activeLimit, group, layers)
-                || (frozen != null && collectGroupLayer(frozen, frozen.getPublishedBytes(), group, layers));
+        MemtableRows activeRows = findRows(generation.active(), activeLimit, group);
+        MemtableRows frozenRows = frozen == null || isGroupDeleted(generation.active(), activeLimit, group)
+                ? null
+                : findRows(frozen, frozen.getPublishedBytes(), group);
+        if (frozenRows == null) {
+            return activeRows == null ? List.of() : List.of(activeRows);
+        }
+        return activeRows == null ? List.of(frozenRows) : List.of(activeRows, frozenRows);
     }
 
-    private static boolean collectGroupLayer(Memtable memtable, int limit, GroupKey group, List<MemtableRows> layers) {
+    private static @Nullable MemtableRows findRows(Memtable memtable, int limit, GroupKey group) {
         int head = memtable.findGroupHead(group);
-        if (head != 0) {
-            layers.add(memtable.getRows(head, limit));
-        }
+        return head == 0 ? null : memtable.getRows(head, limit);
+    }
+
+    private static boolean isGroupDeleted(Memtable memtable, int limit, GroupKey group) {
         return memtable.getTable(IndexTable.GROUPS, limit).findDeletedRange(group.bytes()) != null;
     }
 

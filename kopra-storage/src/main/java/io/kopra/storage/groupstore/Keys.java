@@ -12,42 +12,65 @@ final class Keys {
     /** Far above the longest key of the API. It keeps every entry offset of a page within 16 bits. */
     static final int MAX_KEY_BYTES = 16 << 10;
 
-    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private Keys() {}
 
-    /** Compares four bytes at a time, because most keys are short. The last word may overlap the one before it. */
     static int compareKeys(ByteBuffer left, int leftOffset, int leftBytes, byte[] right) {
-        int sharedBytes = Math.min(leftBytes, right.length);
-        if (sharedBytes < Integer.BYTES) {
-            return compareKeys(left, leftOffset, leftBytes, ByteBuffer.wrap(right), 0, right.length);
-        }
-        for (int comparedBytes = 0; comparedBytes < sharedBytes; ) {
-            int index = Math.min(comparedBytes, sharedBytes - Integer.BYTES);
-            int order = Integer.compareUnsigned(left.getInt(leftOffset + index), (int) INT_VIEW.get(right, index));
-            if (order != 0) {
-                return order;
+        return compareKeys(left, leftOffset, leftBytes, right, readPrefix(right));
+    }
+
+    /** {@code rightPrefix} is from {@link #readPrefix(byte[])}, which a search calls only once. */
+    static int compareKeys(ByteBuffer left, int leftOffset, int leftBytes, byte[] right, long rightPrefix) {
+        long rightWord = rightPrefix;
+        for (int index = 0; ; rightWord = readWord(right, index)) {
+            long leftWord = readPrefix(left, leftOffset + index, leftBytes - index);
+            if (leftWord != rightWord) {
+                return Long.compareUnsigned(leftWord, rightWord);
             }
-            comparedBytes = index + Integer.BYTES;
+            index += Long.BYTES;
+            if (index >= Math.min(leftBytes, right.length)) {
+                return leftBytes - right.length;
+            }
         }
-        return leftBytes - right.length;
     }
 
     static int compareKeys(
             ByteBuffer left, int leftOffset, int leftBytes, ByteBuffer right, int rightOffset, int rightBytes) {
-        int sharedBytes = Math.min(leftBytes, rightBytes);
-        int wordBytes = sharedBytes < Integer.BYTES ? 1 : Integer.BYTES;
-        for (int comparedBytes = 0; comparedBytes < sharedBytes; ) {
-            int index = Math.min(comparedBytes, sharedBytes - wordBytes);
-            int order = wordBytes == 1
-                    ? Byte.compareUnsigned(left.get(leftOffset + index), right.get(rightOffset + index))
-                    : Integer.compareUnsigned(left.getInt(leftOffset + index), right.getInt(rightOffset + index));
-            if (order != 0) {
-                return order;
+        int index = 0;
+        do {
+            long leftWord = readPrefix(left, leftOffset + index, leftBytes - index);
+            long rightWord = readPrefix(right, rightOffset + index, rightBytes - index);
+            if (leftWord != rightWord) {
+                return Long.compareUnsigned(leftWord, rightWord);
             }
-            comparedBytes = index + wordBytes;
-        }
+            index += Long.BYTES;
+        } while (index < Math.min(leftBytes, rightBytes));
         return leftBytes - rightBytes;
+    }
+
+    /** Returns the first 8 bytes of a key, padded with zeros. Where two prefixes differ, their unsigned order is the keys'. */
+    static long readPrefix(ByteBuffer buffer, int offset, int keyBytes) {
+        if (offset <= buffer.limit() - Long.BYTES) {
+            int halfBits = Math.min(keyBytes, Long.BYTES) * Byte.SIZE / 2; // One shift by 64 would shift by 0.
+            return buffer.getLong(offset) & ~(-1L >>> halfBits >>> halfBits);
+        }
+        return readPrefix(copyBytes(buffer, offset, keyBytes));
+    }
+
+    static long readPrefix(byte[] key) {
+        return readWord(key, 0);
+    }
+
+    private static long readWord(byte[] key, int offset) {
+        if (offset <= key.length - Long.BYTES) {
+            return (long) LONG_VIEW.get(key, offset);
+        }
+        long word = 0;
+        for (int index = key.length - 1; index >= offset; index--) {
+            word = word >>> Byte.SIZE | (long) key[index] << (Long.SIZE - Byte.SIZE);
+        }
+        return word;
     }
 
     static byte[] copyBytes(ByteBuffer buffer, int offset, int sizeBytes) {

@@ -1,49 +1,64 @@
 package io.kopra.storage.groupstore;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.environment.CacheLines;
+import io.kopra.core.environment.GroupRows;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable sorted array of entries. In an inner page, a key is the lowest of a child, and its value is a {@link PageRef}.
+ * The keys precede all values, so that a search reads only the first cache lines.
  *
  * <pre>
- * page:  entries, the offset of each entry (2 bytes), the entry count (2)
- * entry: key length, with the top bit set for a tombstone (2 bytes), key, value
+ * page: entry count (2 bytes), a slot for each entry, a tombstone bit for each entry, the keys, the values
+ * slot: key offset (2 bytes), value offset (2)
  * </pre>
  */
 final class Page implements AutoCloseable {
-    static final int TOMBSTONE_FLAG = 0x8000;
+    static final int FIRST_SLOT_OFFSET = Short.BYTES;
+    static final int SLOT_BYTES = 2 * Short.BYTES;
+
+    /** Up to this size, loading all slots and keys at once takes less time than the cache misses of a search. */
+    private static final int MAX_PREFETCHED_BYTES = 24 * CacheLines.LINE_BYTES;
 
     private final PinnedBytes content;
     private final ByteBuffer buffer;
     private final int start;
     private final int entryCount;
-    private final int offsetsStart;
 
     Page(PinnedBytes content) {
         this.content = content;
         this.buffer = content.buffer();
         this.start = content.offset();
-        int countField = start + content.sizeBytes() - Short.BYTES;
-        this.entryCount = buffer.getChar(countField);
-        this.offsetsStart = countField - Short.BYTES * entryCount;
+        this.entryCount = buffer.getChar(start);
+    }
+
+    /** Returns the offset of the first key in a page of {@code entryCount} entries. */
+    static int measureHeader(int entryCount) {
+        return getTombstoneField(entryCount, entryCount + Byte.SIZE - 1);
+    }
+
+    /** Returns the offset of the byte with the tombstone bit of entry {@code index}. */
+    static int getTombstoneField(int entryCount, int index) {
+        return FIRST_SLOT_OFFSET + SLOT_BYTES * entryCount + (index >>> 3);
+    }
+
+    static int getTombstoneMask(int index) {
+        return 1 << (index & 7);
     }
 
     /** Returns whether every entry lies within the page, and has a value that is possible at {@code level}. */
     boolean isWellFormed(int level) {
-        if (entryCount == 0 || offsetsStart < start) {
+        int headerBytes = measureHeader(entryCount);
+        if (entryCount == 0 || headerBytes > content.sizeBytes() || getKeyOffset(0) != start + headerBytes) {
             return false;
         }
-        int end = offsetsStart;
-        for (int index = entryCount - 1; index >= 0; index--) {
-            int entry = getEntryOffset(index);
-            int valueBytes = entry + Short.BYTES > end ? -1 : end - entry - Short.BYTES - getKeyBytes(entry);
-            if (valueBytes < 0 || (level > 0 && valueBytes != PageRef.BYTES)) {
+        for (int index = 0; index < entryCount; index++) {
+            int valueBytes = getValueOffset(index + 1) - getValueOffset(index);
+            if (getKeyOffset(index + 1) < getKeyOffset(index)
+                    || valueBytes < 0
+                    || (level > 0 && valueBytes != PageRef.BYTES)) {
                 return false;
             }
-            end = entry;
         }
         return true;
     }
@@ -56,14 +71,27 @@ final class Page implements AutoCloseable {
         return buffer;
     }
 
-    /** Returns the offset of an entry in the buffer. The entry count, as {@code index}, gives the end of the last entry. */
-    int getEntryOffset(int index) {
-        return index == entryCount ? offsetsStart : start + buffer.getChar(offsetsStart + Short.BYTES * index);
+    /** Returns the offset of a key in the buffer. The entry count, as {@code index}, gives the end of the last key. */
+    int getKeyOffset(int index) {
+        return start
+                + buffer.getChar(start + FIRST_SLOT_OFFSET + (index == entryCount ? Short.BYTES : SLOT_BYTES * index));
+    }
+
+    /** Like {@link #getKeyOffset}, for a value. */
+    int getValueOffset(int index) {
+        return start
+                + (index == entryCount
+                        ? content.sizeBytes()
+                        : buffer.getChar(start + FIRST_SLOT_OFFSET + SLOT_BYTES * index + Short.BYTES));
     }
 
     int compareKey(int index, byte[] key) {
-        int entry = getEntryOffset(index);
-        return Keys.compareKeys(buffer, entry + Short.BYTES, getKeyBytes(entry), key);
+        return compareKey(index, key, Keys.readPrefix(key));
+    }
+
+    private int compareKey(int index, byte[] key, long keyPrefix) {
+        int offset = getKeyOffset(index);
+        return Keys.compareKeys(buffer, offset, getKeyOffset(index + 1) - offset, key, keyPrefix);
     }
 
     /** Returns the index of the first key that is not below {@code key}, or the entry count. */
@@ -80,11 +108,12 @@ final class Page implements AutoCloseable {
 
     /** Returns the index of {@code key}, or else the complement of its insertion point. */
     int searchKey(byte[] key) {
+        long keyPrefix = Keys.readPrefix(key);
         int low = 0;
         int high = entryCount;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            int order = compareKey(middle, key);
+            int order = compareKey(middle, key, keyPrefix);
             if (order == 0) {
                 return middle;
             } else if (order < 0) {
@@ -96,46 +125,42 @@ final class Page implements AutoCloseable {
         return ~low;
     }
 
-    byte[] copyKey(int index) {
-        int entry = getEntryOffset(index);
-        return Keys.copyBytes(buffer, entry + Short.BYTES, getKeyBytes(entry));
+    /** Prepares the first search of a page that is probably not in the processor's caches. */
+    void prefetchKeys() {
+        int searchedBytes = getKeyOffset(entryCount) - start;
+        if (searchedBytes <= MAX_PREFETCHED_BYTES) {
+            CacheLines.loadRange(buffer, start, searchedBytes);
+        }
     }
 
-    /** Returns null for a tombstone. */
-    @Nullable
-    ByteString copyValue(int index) {
-        int entry = getEntryOffset(index);
-        int valueOffset = getValueOffset(entry);
-        return isTombstone(entry)
-                ? null
-                : UnsafeByteOperations.unsafeWrap(
-                        Keys.copyBytes(buffer, valueOffset, getEntryOffset(index + 1) - valueOffset));
+    byte[] copyKey(int index) {
+        int offset = getKeyOffset(index);
+        return Keys.copyBytes(buffer, offset, getKeyOffset(index + 1) - offset);
+    }
+
+    /** Passes the value of an entry to {@code sink}, unless it is a tombstone. */
+    void readValue(int index, GroupRows.ValueSink sink) {
+        if (!isTombstone(index)) {
+            int offset = getValueOffset(index);
+            sink.acceptValue(buffer, offset, getValueOffset(index + 1) - offset);
+        }
     }
 
     PageRef getChild(int index) {
-        return PageRef.decodeRef(buffer, getValueOffset(getEntryOffset(index)));
+        return PageRef.decodeRef(buffer, getValueOffset(index));
     }
 
     /** Makes an entry the current row of {@code cursor}. */
     void loadRow(int index, RowCursor cursor) {
-        int entry = getEntryOffset(index);
         cursor.buffer = buffer;
-        cursor.keyOffset = entry + Short.BYTES;
-        cursor.keyBytes = getKeyBytes(entry);
-        cursor.valueOffset = cursor.keyOffset + cursor.keyBytes;
-        cursor.valueBytes = isTombstone(entry) ? RowCursor.TOMBSTONE : getEntryOffset(index + 1) - cursor.valueOffset;
+        cursor.keyOffset = getKeyOffset(index);
+        cursor.keyBytes = getKeyOffset(index + 1) - cursor.keyOffset;
+        cursor.valueOffset = getValueOffset(index);
+        cursor.valueBytes = isTombstone(index) ? RowCursor.TOMBSTONE : getValueOffset(index + 1) - cursor.valueOffset;
     }
 
-    private boolean isTombstone(int entry) {
-        return (buffer.getChar(entry) & TOMBSTONE_FLAG) != 0;
-    }
-
-    private int getKeyBytes(int entry) {
-        return buffer.getChar(entry) & ~TOMBSTONE_FLAG;
-    }
-
-    private int getValueOffset(int entry) {
-        return entry + Short.BYTES + getKeyBytes(entry);
+    private boolean isTombstone(int index) {
+        return (buffer.get(start + getTombstoneField(entryCount, index)) & getTombstoneMask(index)) != 0;
     }
 
     @Override

@@ -5,15 +5,59 @@ import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Collects entries in key order, and writes prefixes of them as {@link Page}s of one level. */
 final class PageBuilder {
-    /** The key length and the offset. */
-    static final int ENTRY_OVERHEAD_BYTES = 2 * Short.BYTES;
+    /** Without the tombstone bit. */
+    static final int ENTRY_OVERHEAD_BYTES = Page.SLOT_BYTES;
+
+    /** The keys, or the values, of all entries. */
+    private static final class Column {
+        byte[] bytes = new byte[1 << 10];
+
+        /** The start of each entry, and then the end of the last. */
+        int[] offsets = new int[64];
+
+        /** Makes entry {@code index} the last, and returns its offset. */
+        int reserveEntry(int index, int sizeBytes) {
+            if (index + 1 == offsets.length) {
+                offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+            }
+            int offset = offsets[index];
+            offsets[index + 1] = offset + sizeBytes;
+            if (offset + sizeBytes > bytes.length) {
+                bytes = Arrays.copyOf(bytes, 2 * offset + sizeBytes);
+            }
+            return offset;
+        }
+
+        void appendEntry(int index, ByteBuffer source, int sourceOffset, int sizeBytes) {
+            int offset = reserveEntry(index, sizeBytes);
+            source.get(sourceOffset, bytes, offset, sizeBytes);
+        }
+
+        /** Fills the reserved entries from {@code startIndex} up to, and excluding, {@code endIndex}. */
+        void fillEntries(int startIndex, int endIndex, ByteBuffer source, int sourceOffset) {
+            source.get(sourceOffset, bytes, offsets[startIndex], offsets[endIndex] - offsets[startIndex]);
+        }
+
+        void removePrefix(int removedCount, int keptCount) {
+            int removedBytes = offsets[removedCount];
+            for (int index = 0; index <= keptCount; index++) {
+                offsets[index] = offsets[removedCount + index] - removedBytes;
+            }
+            System.arraycopy(bytes, removedBytes, bytes, 0, offsets[keptCount]);
+        }
+    }
 
     private final int level;
-    private ByteBuffer entries = ByteBuffer.allocate(1 << 10);
-    private int[] offsets = new int[64];
+    private final Column keys = new Column();
+    private final Column values = new Column();
+
+    /** Only a delta has tombstones, and it is written whole. */
+    private final BitSet tombstones = new BitSet();
+
     private int entryCount;
 
     PageBuilder(int level) {
@@ -26,98 +70,87 @@ final class PageBuilder {
 
     /** Returns the size of a page with the first {@code count} entries. */
     int measurePage(int count) {
-        return getOffset(count) + Short.BYTES * (count + 1);
+        return Page.measureHeader(count) + keys.offsets[count] + values.offsets[count];
     }
 
     byte[] copyFirstKey() {
-        return Keys.copyBytes(entries, Short.BYTES, entries.getChar(0) & ~Page.TOMBSTONE_FLAG);
+        return Arrays.copyOf(keys.bytes, keys.offsets[1]);
     }
 
     void addRow(RowCursor row) {
-        int valueBytes = Math.max(0, row.valueBytes);
-        startEntry(row.keyBytes + valueBytes, row.keyBytes | (row.isTombstone() ? Page.TOMBSTONE_FLAG : 0));
-        appendBytes(row.buffer, row.keyOffset, row.keyBytes);
-        appendBytes(row.buffer, row.valueOffset, valueBytes);
+        if (row.isTombstone()) {
+            tombstones.set(entryCount);
+        }
+        keys.appendEntry(entryCount, row.buffer, row.keyOffset, row.keyBytes);
+        values.appendEntry(entryCount++, row.buffer, row.valueOffset, Math.max(0, row.valueBytes));
     }
 
     void addChild(byte[] firstKey, PageRef child) {
-        startEntry(firstKey.length + PageRef.BYTES, firstKey.length);
-        child.encodeRef(entries.put(firstKey));
+        keys.appendEntry(entryCount, ByteBuffer.wrap(firstKey), 0, firstKey.length);
+        int offset = values.reserveEntry(entryCount++, PageRef.BYTES);
+        child.encodeRef(ByteBuffer.wrap(values.bytes, offset, PageRef.BYTES));
     }
 
     PageRef removeOnlyChild() {
-        PageRef child = PageRef.decodeRef(entries, entries.position() - PageRef.BYTES);
-        entries.clear();
         entryCount = 0;
-        return child;
+        return getChild(0);
     }
 
-    /** Adds the entries of {@code page} from {@code startIndex} up to, and excluding, {@code endIndex}. */
+    /** Adds the entries of the tree page {@code page} from {@code startIndex} up to, and excluding, {@code endIndex}. */
     void addEntries(Page page, int startIndex, int endIndex) {
-        int start = page.getEntryOffset(startIndex);
-        int sizeBytes = page.getEntryOffset(endIndex) - start;
-        reserveSpace(endIndex - startIndex, sizeBytes);
+        int firstAddedIndex = entryCount;
         for (int index = startIndex; index < endIndex; index++) {
-            offsets[entryCount++] = entries.position() + page.getEntryOffset(index) - start;
+            keys.reserveEntry(entryCount, page.getKeyOffset(index + 1) - page.getKeyOffset(index));
+            values.reserveEntry(entryCount++, page.getValueOffset(index + 1) - page.getValueOffset(index));
         }
-        appendBytes(page.getBuffer(), start, sizeBytes);
+        keys.fillEntries(firstAddedIndex, entryCount, page.getBuffer(), page.getKeyOffset(startIndex));
+        values.fillEntries(firstAddedIndex, entryCount, page.getBuffer(), page.getValueOffset(startIndex));
     }
 
     /** Writes the first {@code count} entries as a page, and removes them. */
     PageRef writePage(int count, PageWriter writer) throws IOException {
-        int entriesBytes = getOffset(count);
-        ByteBuffer page = writer.startPage(measurePage(count)).put(entries.slice(0, entriesBytes));
+        int keysOffset = Page.measureHeader(count);
+        int valuesOffset = keysOffset + keys.offsets[count];
+        ByteBuffer page = writer.startPage(measurePage(count)).putChar(Chars.checkedCast(count));
         for (int index = 0; index < count; index++) {
-            page.putChar(Chars.checkedCast(offsets[index]));
+            page.putChar(Chars.checkedCast(keysOffset + keys.offsets[index]))
+                    .putChar(Chars.checkedCast(valuesOffset + values.offsets[index]));
         }
-        page.putChar(Chars.checkedCast(count));
+        writeTombstones(count, page);
+        page.put(keys.bytes, 0, keys.offsets[count]).put(values.bytes, 0, values.offsets[count]);
         PageRef ref =
                 writer.finishPage(level, computeRefCount(count), copyFirstKey(), level == 0 && count < entryCount);
-
-        entries.flip().position(entriesBytes).compact();
         entryCount -= count;
-        for (int index = 0; index < entryCount; index++) {
-            offsets[index] = offsets[count + index] - entriesBytes;
-        }
+        keys.removePrefix(count, entryCount);
+        values.removePrefix(count, entryCount);
+        tombstones.clear();
         return ref;
+    }
+
+    private void writeTombstones(int count, ByteBuffer page) {
+        int index = tombstones.nextSetBit(0);
+        for (int firstIndex = 0; firstIndex < count; firstIndex += Byte.SIZE) {
+            int bits = 0;
+            for (; index >= 0 && index < firstIndex + Byte.SIZE; index = tombstones.nextSetBit(index + 1)) {
+                bits |= Page.getTombstoneMask(index);
+            }
+            page.put((byte) bits);
+        }
     }
 
     /** Returns the {@link PageRef#count} of a page with the first {@code count} entries. */
     private int computeRefCount(int count) {
-        if (level == 0) {
-            return count;
+        if (level <= 0) {
+            return level == 0 ? count : tombstones.cardinality();
         }
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += level == PageRef.DELTA_LEVEL
-                    ? entries.getChar(offsets[index]) / Page.TOMBSTONE_FLAG
-                    : PageRef.decodeRef(entries, getOffset(index + 1) - PageRef.BYTES)
-                            .count();
+            sum += getChild(index).count();
         }
         return Ints.saturatedCast(sum);
     }
 
-    private int getOffset(int index) {
-        return index == entryCount ? entries.position() : offsets[index];
-    }
-
-    private void startEntry(int contentBytes, int lengthField) {
-        reserveSpace(1, Short.BYTES + contentBytes);
-        offsets[entryCount++] = entries.position();
-        entries.putChar((char) lengthField);
-    }
-
-    private void appendBytes(ByteBuffer source, int offset, int sizeBytes) {
-        int position = entries.position();
-        entries.put(position, source, offset, sizeBytes).position(position + sizeBytes);
-    }
-
-    private void reserveSpace(int addedCount, int addedBytes) {
-        if (entryCount + addedCount > offsets.length) {
-            offsets = Arrays.copyOf(offsets, 2 * entryCount + addedCount);
-        }
-        if (addedBytes > entries.remaining()) {
-            entries = ByteBuffer.allocate(2 * entries.position() + addedBytes).put(entries.flip());
-        }
+    private PageRef getChild(int index) {
+        return PageRef.decodeRef(ByteBuffer.wrap(values.bytes), values.offsets[index]);
     }
 }

@@ -1,7 +1,7 @@
 package io.kopra.storage.groupstore;
 
-import com.google.protobuf.ByteString;
 import io.kopra.core.environment.CacheMissException;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.storage.DataDamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +15,9 @@ record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> fai
     Page readPage(PageRef ref, Access access) {
         PinnedBytes cached = cache.findEntry(ref.address(), access != Access.CHECKPOINT);
         if (cached != null) {
-            return new Page(cached);
+            Page page = new Page(cached);
+            page.prefetchKeys();
+            return page;
         }
         if (access == Access.CACHE_ONLY) {
             throw CacheMissException.INSTANCE;
@@ -27,28 +29,45 @@ record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> fai
         return new Page(new PinnedBytes(content));
     }
 
-    /** Gets {@code key} among the rows under {@code root}. */
-    @Nullable
-    ByteString getRow(GroupRoot root, byte[] key, Access access) {
-        for (PageRef delta : root.deltas()) {
-            try (Page page = readPage(delta, access)) {
-                int index = page.searchKey(key);
-                if (index >= 0) {
-                    return page.copyValue(index);
-                }
+    /** Overlaps the cache misses of finding the deltas and the top page of {@code root}. */
+    void prefetchPages(GroupRoot root) {
+        int deltaCount = root.deltas().size();
+        if (deltaCount > 0 && root.tree() != null) {
+            long[] addresses = new long[deltaCount + 1];
+            for (int index = 0; index < deltaCount; index++) {
+                addresses[index] = root.deltas().get(index).address();
+            }
+            addresses[deltaCount] = root.tree().address();
+            cache.prefetchEntries(addresses, addresses.length);
+        }
+    }
+
+    /** Passes the value of {@code key} among the rows under {@code root} to {@code sink}, if there is one. */
+    void readValue(GroupRoot root, byte[] key, Access access, GroupRows.ValueSink sink) {
+        for (int deltaIndex = 0; deltaIndex < root.deltas().size(); deltaIndex++) {
+            if (searchTree(root.deltas().get(deltaIndex), key, access, sink)) {
+                return;
             }
         }
-        for (PageRef ref = root.tree(); ref != null; ) {
+        boolean _ = searchTree(root.tree(), key, access, sink);
+    }
+
+    /** Returns whether the tree or delta {@code top} has a value or a tombstone for {@code key}. */
+    private boolean searchTree(@Nullable PageRef top, byte[] key, Access access, GroupRows.ValueSink sink) {
+        for (PageRef ref = top; ref != null; ) {
             try (Page page = readPage(ref, access)) {
-                if (ref.level() == 0) {
-                    int index = page.searchKey(key);
-                    return index < 0 ? null : page.copyValue(index);
+                int index = page.searchKey(key);
+                if (ref.level() <= 0) {
+                    if (index >= 0) {
+                        page.readValue(index, sink);
+                    }
+                    return index >= 0;
                 }
-                int index = page.findFloor(key);
-                ref = index < 0 ? null : page.getChild(index);
+                int floorIndex = index < 0 ? ~index - 1 : index;
+                ref = floorIndex < 0 ? null : page.getChild(floorIndex);
             }
         }
-        return null;
+        return false;
     }
 
     /** Returns the content of a verified page record. */

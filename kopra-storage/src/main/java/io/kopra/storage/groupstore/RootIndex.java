@@ -3,6 +3,7 @@ package io.kopra.storage.groupstore;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.CacheMissException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,39 @@ final class RootIndex {
             }
         }
         return GroupRoot.decodeRoot(root);
+    }
+
+    /** Starts the first cache miss of {@link #readRoot}. */
+    void prefetchBucket(GroupKey group) {
+        cache.prefetchBucket(createCacheKey(group));
+    }
+
+    /** Overlaps the cache misses of reading the roots of {@code groups}. */
+    void prefetchRoots(List<GroupKey> groups) {
+        long[] keys = new long[groups.size()];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = createCacheKey(groups.get(index));
+        }
+        cache.prefetchEntries(keys, keys.length);
+    }
+
+    /** Follows {@link #prefetchRoots}, and does the same for the deltas and the top pages of the latest roots. */
+    void prefetchPages(List<GroupKey> groups) {
+        long[] addresses = new long[groups.size() * (GroupRoot.MAX_DELTA_COUNT + 1)];
+        int addressCount = 0;
+        for (GroupKey group : groups) {
+            try (PinnedBytes entry = cache.findEntry(createCacheKey(group), false)) {
+                if (entry != null) {
+                    ByteBuffer buffer = entry.buffer();
+                    int offset = entry.offset() + HEADER_BYTES + buffer.getShort(entry.offset() + KEY_LENGTH_FIELD);
+                    int endOffset = offset + buffer.get(entry.offset() + ROOT_LENGTH_FIELD);
+                    for (; offset < endOffset; offset += PageRef.BYTES) {
+                        addresses[addressCount++] = buffer.getLong(offset);
+                    }
+                }
+            }
+        }
+        cache.prefetchEntries(addresses, addressCount);
     }
 
     /** Must be called for every root that checkpoint {@code checkpointNumber} changes, before that is published. */

@@ -1,6 +1,7 @@
 package io.kopra.storage.groupstore;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.StoreSnapshot.RowVisitor;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -65,13 +66,18 @@ abstract class RowCursor implements AutoCloseable {
         return Keys.copyBytes(buffer, valueOffset, valueBytes);
     }
 
-    /** Passes the current row to {@code visitor}, unless it is a tombstone, and returns whether the scan continues. */
-    final boolean visitRow(RowVisitor visitor) {
+    /** Passes the current row to {@code sink}, unless it is a tombstone, and returns whether the scan continues. */
+    final boolean passRow(GroupRows.RowSink sink) {
         if (isTombstone()) {
             skippedCount++;
             return true;
         }
-        return visitor.visitRow(
-                UnsafeByteOperations.unsafeWrap(copyKey()), UnsafeByteOperations.unsafeWrap(copyValueBytes()));
+        return sink.acceptRow(buffer, keyOffset, keyBytes, valueOffset, valueBytes);
+    }
+
+    /** Like {@link #passRow}, with a copy of the row. */
+    final boolean visitRow(RowVisitor visitor) {
+        return passRow((_, _, _, _, _) -> visitor.visitRow(
+                UnsafeByteOperations.unsafeWrap(copyKey()), UnsafeByteOperations.unsafeWrap(copyValueBytes())));
     }
 }

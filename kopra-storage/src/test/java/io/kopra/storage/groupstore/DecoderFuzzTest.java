@@ -35,13 +35,13 @@ class DecoderFuzzTest {
 
     @Test
     void decodesOrRejectsPages() {
-        byte[] content = {0, 1, 'a', 'x', 'y', (byte) 0x80, 2, 'b', 'b', 0, 1, 'c', 0, 0, 0, 5, 0, 9, 0, 3};
+        byte[] content = {0, 3, 0, 15, 0, 19, 0, 16, 0, 21, 0, 18, 0, 21, 2, 'a', 'b', 'b', 'c', 'x', 'y'};
         fuzzDecoder(content, DataDamageException.class, input -> {
             ByteBuffer record = new RecordCodec().encodeRecord(input, input.length);
             Page page = new Page(
                     new PinnedBytes(PageReader.decodePage(record, new PageRef(0, record.limit(), input.length, 0, 0))));
             for (int index = 0; index < page.getEntryCount(); index++) {
-                page.copyValue(index);
+                page.readValue(index, Keys::copyBytes);
                 page.searchKey(page.copyKey(index));
             }
         });

@@ -1,6 +1,7 @@
 package io.kopra.testkit.simulation.cluster;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
@@ -47,19 +48,13 @@ public final class SimulatedStore implements OrderedStore {
         }
 
         @Override
-        public @Nullable ByteString getRow(ByteString groupKey, ByteString key, ReadMode mode) {
-            return getOpenSnapshot().getRow(groupKey, key, mode);
+        public GroupRows openGroup(byte[] groupKey, ReadMode mode) {
+            return getOpenSnapshot().openGroup(groupKey, mode);
         }
 
         @Override
-        public void scanRows(
-                ByteString groupKey,
-                ByteString start,
-                ByteString end,
-                boolean isReverse,
-                ReadMode mode,
-                RowVisitor visitor) {
-            getOpenSnapshot().scanRows(groupKey, start, end, isReverse, mode, visitor);
+        public void prefetchGroups(List<byte[]> groupKeys) {
+            getOpenSnapshot().prefetchGroups(groupKeys);
         }
 
         @Override

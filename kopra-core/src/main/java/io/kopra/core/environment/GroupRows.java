@@ -1,0 +1,30 @@
+package io.kopra.core.environment;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The rows of one group in a {@link StoreSnapshot}, which are read in place. One thread uses it, and closes it promptly,
+ * because the store frees no memory meanwhile. Keys exclude the group's key.
+ *
+ * <p>With {@link ReadMode#CACHE_ONLY}, a read may throw {@link CacheMissException}, also after it has passed on some rows.
+ */
+public interface GroupRows extends AutoCloseable {
+    /** Receives a value. {@code buffer} is shared, and its content is valid only during the call. */
+    interface ValueSink {
+        void acceptValue(ByteBuffer buffer, int offset, int byteCount);
+    }
+
+    /** Like {@link ValueSink}, for the rows of a scan. Returns whether the scan continues. */
+    interface RowSink {
+        boolean acceptRow(ByteBuffer buffer, int keyOffset, int keyBytes, int valueOffset, int valueBytes);
+    }
+
+    /** Passes the value of {@code key} to {@code sink}, if the row exists. */
+    void readValue(byte[] key, ValueSink sink);
+
+    /** Visits the keys from {@code start} up to, and excluding, {@code end}, in unsigned byte order or its reverse. */
+    void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,88 @@
+package io.kopra.storage.groupstore;
+
+import io.kopra.core.environment.CacheMissException;
+import io.kopra.core.environment.GroupRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one group of a {@link GroupSnapshot}: its rows in the memtables, over its root, which is found when it is needed. */
+final class GroupReader implements GroupRows {
+    private final GroupSnapshot snapshot;
+    private final PageReader reader;
+    private final GroupKey group;
+    private final Access access;
+    private final ReadGate gate;
+
+    /** Newest first. */
+    private final List<MemtableRows> layers;
+
+    private @Nullable GroupRoot root;
+
+    /** Closing the reader exits {@code gate}. */
+    GroupReader(GroupSnapshot snapshot, PageReader reader, GroupKey group, Access access, ReadGate gate) {
+        this.snapshot = snapshot;
+        this.reader = reader;
+        this.group = group;
+        this.access = access;
+        this.gate = gate;
+        this.layers = snapshot.listGroupLayers(group);
+    }
+
+    @Override
+    public void readValue(byte[] key, ValueSink sink) {
+        for (int index = 0; index < layers.size(); index++) {
+            MemtableRows rows = layers.get(index);
+            int value = rows.findValue(key);
+            if (value != 0) {
+                int valueBytes = SkipList.getValueBytes(rows.buffer(), value);
+                if (valueBytes != RowCursor.TOMBSTONE) {
+                    sink.acceptValue(rows.buffer(), value + SkipList.VALUE_BYTES_FIELD, valueBytes);
+                }
+                return;
+            }
+            if (rows.findDeletedRange(key) != null) {
+                return;
+            }
+        }
+        reader.readValue(getRoot(), key, access, sink);
+    }
+
+    @Override
+    public void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink) {
+        KeyRange range = new KeyRange(start, end);
+        byte[] exitBound = range.getExitBound(isReverse);
+        GroupRoot scannedRoot = getRoot();
+        try (MergeCursor cursor = new MergeCursor(layers, isReverse)) {
+            for (PageRef delta : scannedRoot.deltas()) {
+                cursor.addOlderLayer(new TreeCursor(reader, access, delta, isReverse, exitBound));
+            }
+            if (scannedRoot.tree() != null) {
+                cursor.addOlderLayer(new TreeCursor(reader, access, scannedRoot.tree(), isReverse, exitBound));
+            }
+            cursor.seekKey(range.getEntryBound(isReverse));
+            while (cursor.isBefore(exitBound) && cursor.passRow(sink)) {
+                if (access == Access.CACHE_ONLY && cursor.skippedCount > RowCursor.FREE_SKIP_COUNT) {
+                    throw CacheMissException.INSTANCE;
+                }
+                cursor.advanceRow();
+            }
+            snapshot.addSkippedKeys(cursor);
+        }
+    }
+
+    private GroupRoot getRoot() {
+        if (root == null) {
+            root = snapshot.readRoot(group, access);
+            // The event loop has prefetched the pages together with those of its other requests.
+            if (access != Access.CACHE_ONLY) {
+                reader.prefetchPages(root);
+            }
+        }
+        return root;
+    }
+
+    @Override
+    public void close() {
+        gate.exitGate();
+    }
+}

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.LongToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,10 +20,13 @@ final class ArrivalThreads {
 
     private final Workload workload;
     private final long startNanos;
+    private final LongToDoubleFunction rateFactor;
     private final List<FutureTask<Boolean>> tasks = new ArrayList<>();
     private volatile long endNanos;
 
-    ArrivalThreads(Workload workload, long startNanos, long endNanos) {
+    /** {@code rateFactor} returns the multiple of the rate at an arrival time. */
+    ArrivalThreads(Workload workload, long startNanos, long endNanos, LongToDoubleFunction rateFactor) {
+        this.rateFactor = rateFactor;
         this.workload = workload;
         this.startNanos = startNanos;
         this.endNanos = endNanos;
@@ -58,7 +62,8 @@ final class ArrivalThreads {
                 LockSupport.parkNanos(Math.min(delayNanos, MAX_PARK_NANOS));
             } else {
                 source.accept(arrivalNanos);
-                arrivalNanos += Math.round(workload.drawArrivalGap(random) * 1e9 / ratePerSecond);
+                arrivalNanos += Math.round(
+                        workload.drawArrivalGap(random) * 1e9 / ratePerSecond / rateFactor.applyAsDouble(arrivalNanos));
             }
         }
     }

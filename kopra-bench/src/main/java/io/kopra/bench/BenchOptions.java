@@ -155,8 +155,27 @@ public final class BenchOptions {
 
     @Option(
             names = "--external-cut",
-            description = "outage: cut nothing, and detect the cut of --outage-site from the nodes' status.")
+            description = "outage: cut nothing. The cut of --outage-site is expected at --cut-after if that is given,"
+                    + " and otherwise detected from the nodes' status.")
     public boolean isCutExternal;
+
+    @Option(
+            names = "--surge-factor",
+            paramLabel = "FACTOR",
+            description = "Multiplies --rate during the surge. Default: ${DEFAULT-VALUE}.")
+    public double surgeFactor = 1;
+
+    @Option(
+            names = "--surge-after",
+            paramLabel = "SECONDS",
+            description = "Measured time before the surge. Default: ${DEFAULT-VALUE}.")
+    public int surgeAfterSeconds = 10;
+
+    @Option(
+            names = "--surge-duration",
+            paramLabel = "SECONDS",
+            description = "Length of the surge. Default: ${DEFAULT-VALUE}.")
+    public int surgeDurationSeconds = 10;
 
     @Option(
             names = "--generator-count",
@@ -192,7 +211,10 @@ public final class BenchOptions {
         checkRange("--verify-unwritten", verifiedUnwrittenFraction, 0, 1);
         checkRange("--median-messages", medianMessageCount, 1, 100_000);
         checkRange("--receivers", receiverCount, 1, 10_000);
-        if (workload == WorkloadKind.OUTAGE && !isCutExternal) {
+        checkRange("--surge-factor", surgeFactor, 1, 1_000);
+        checkRange("--surge-after", surgeAfterSeconds, 0, 1e6);
+        checkRange("--surge-duration", surgeDurationSeconds, 1, 1e6);
+        if (workload == WorkloadKind.OUTAGE && isCutScheduled()) {
             checkRange("--cut-after", getCutAfterSeconds(), 0, durationSeconds);
             checkRange("--cut-duration", getCutDurationSeconds(), 1, durationSeconds - getCutAfterSeconds() - 1);
         }
@@ -228,6 +250,16 @@ public final class BenchOptions {
                 ? loadConcurrency
                 : Math.clamp(getGroupCount(workload) / generatorCount / 20, 1_000, 16_000)
                         / Math.clamp(medianMessageCount / 8, 1, 100);
+    }
+
+    /** Returns the multiple of the rate that is offered {@code elapsedNanos} after the start of the measured time. */
+    public double getRateFactor(long elapsedNanos) {
+        double surgeSeconds = elapsedNanos / 1e9 - surgeAfterSeconds;
+        return surgeSeconds >= 0 && surgeSeconds < surgeDurationSeconds ? surgeFactor : 1;
+    }
+
+    public boolean isCutScheduled() {
+        return !isCutExternal || cutAfterSeconds != null;
     }
 
     public int getCutAfterSeconds() {

@@ -41,7 +41,7 @@ final class OutageDriver implements AutoCloseable {
                 .filter(member -> member.getSite() == site)
                 .count();
         this.observer = new OutageObserver(site, siteName, (int) nodeCount, recorder, findings);
-        if (options.isCutExternal) {
+        if (!options.isCutScheduled()) {
             observer.expectLateDetection();
         }
         recorder.setFilter(observer);
@@ -59,9 +59,9 @@ final class OutageDriver implements AutoCloseable {
     boolean beginSecond(int second, ClusterSnapshot snapshot) throws IOException {
         int cutSecond = options.getCutAfterSeconds();
         setCut(
-                cutter == null
-                        ? snapshot.isDark(siteName)
-                        : second >= cutSecond && second < cutSecond + options.getCutDurationSeconds());
+                options.isCutScheduled()
+                        ? second >= cutSecond && second < cutSecond + options.getCutDurationSeconds()
+                        : snapshot.isDark(siteName));
         return isCut;
     }
 

@@ -77,8 +77,11 @@ final class TrafficPhase {
         }
 
         // A generator that is late for the common start skips part of the warm-up.
-        ArrivalThreads arrivals =
-                new ArrivalThreads(workload, Math.max(nowNanos, startNanos), computeNanos(options.durationSeconds));
+        ArrivalThreads arrivals = new ArrivalThreads(
+                workload,
+                Math.max(nowNanos, startNanos),
+                computeNanos(options.durationSeconds),
+                arrivalNanos -> options.getRateFactor(arrivalNanos - measuredStartNanos));
         long seed = new SplittableRandom(options.seed).nextLong() + options.generatorIndex;
         arrivals.startThreads(threadCount, ratePerSecond, new SplittableRandom(seed));
         int second = -options.warmupSeconds;

@@ -187,6 +187,13 @@ class BenchRunnerTest {
     }
 
     @Test
+    void multipliesRateDuringSurge() throws Exception {
+        String arguments = "--groups 50 --rate 50 --duration 2 --surge-factor 9 --surge-after 1";
+        assertThat(runBenchmark(WorkloadKind.MAIL, arguments, _ -> {}).total().count())
+                .isBetween(400L, 600L);
+    }
+
+    @Test
     void namesInvalidOption() {
         assertThatThrownBy(() -> runBenchmark(WorkloadKind.MAIL, "--rate NaN", _ -> {}))
                 .hasMessageContaining("--rate must be");

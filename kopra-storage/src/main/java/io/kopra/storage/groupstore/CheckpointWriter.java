@@ -1,11 +1,8 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -15,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoublePredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointWriter {
     private static final int GROUPS_PER_TASK = 32;
+    private static final int MIN_TASK_COUNT = 256;
     private static final int MAX_HELPER_COUNT = 7;
 
     private interface Task {
@@ -94,30 +93,40 @@ final class CheckpointWriter {
     }
 
     private void planTasks() throws IOException {
+        deleteRanges(IndexTable.HEADERS);
         for (KeyRange range : getTable(IndexTable.GROUPS).listDeletedRanges()) {
             output.batch().deleteRange(IndexTable.GROUPS, range);
             tasks.add(writer -> freeGroups(range, writer));
         }
-        planGroupTasks(memtable, memtable.listSortedGroupHeads());
-        planGroupTasks(
-                victimKeys,
-                Arrays.stream(victimKeys.listSortedGroupHeads())
-                        .filter(head ->
-                                memtable.findGroupHead(getRows(victimKeys, head).copyGroupKey()) == 0)
-                        .toArray());
-        for (IndexTable table : List.of(IndexTable.HEADERS, IndexTable.ENTRIES, IndexTable.METADATA)) {
+        planGroupTasks(memtable.listGroups(), slice -> writer -> writeChangedGroups(slice, writer));
+        planGroupTasks(victimKeys.listGroups(), slice -> writer -> writeVictimGroups(slice, writer));
+        for (IndexTable table : List.of(IndexTable.ENTRIES, IndexTable.METADATA)) {
             tasks.add(_ -> writeTable(table));
         }
     }
 
-    private void planGroupTasks(Memtable source, int[] heads) {
-        for (List<Integer> slice :
-                Lists.partition(Ints.asList(heads), Math.clamp(heads.length / 256, 1, GROUPS_PER_TASK))) {
-            tasks.add(writer -> {
-                for (int head : slice) {
-                    writeGroup(getRows(source, head).copyGroupKey(), writer);
-                }
-            });
+    private void planGroupTasks(FrozenGroups groups, Function<FrozenGroups, Task> taskFactory) {
+        int sliceSize = Math.clamp(groups.getCount() / MIN_TASK_COUNT, 1, GROUPS_PER_TASK);
+        for (int index = 0; index < groups.getCount(); index += sliceSize) {
+            tasks.add(taskFactory.apply(groups.sliceGroups(index, sliceSize)));
+        }
+    }
+
+    private void writeChangedGroups(FrozenGroups groups, GroupWriter writer) throws IOException {
+        groups.prefetchContent();
+        List<GroupKey> keys = groups.copyKeys();
+        roots.prefetchRoots(keys);
+        for (int index = 0; index < keys.size(); index++) {
+            groups.writeHeader(index, keys.get(index), output.batch());
+            writeGroup(keys.get(index), groups.findRows(index), writer);
+        }
+    }
+
+    private void writeVictimGroups(FrozenGroups groups, GroupWriter writer) throws IOException {
+        for (GroupKey group : groups.copyKeys()) {
+            if (!memtable.hasGroup(group)) {
+                writeGroup(group, null, writer);
+            }
         }
     }
 
@@ -137,12 +146,15 @@ final class CheckpointWriter {
         }
     }
 
-    private void writeTable(IndexTable table) throws IOException {
-        MemtableRows rows = getTable(table);
-        for (KeyRange range : rows.listDeletedRanges()) {
+    private void deleteRanges(IndexTable table) throws IOException {
+        for (KeyRange range : getTable(table).listDeletedRanges()) {
             output.batch().deleteRange(table, range);
         }
-        RowCursor cursor = rows.openCursor(false);
+    }
+
+    private void writeTable(IndexTable table) throws IOException {
+        deleteRanges(table);
+        RowCursor cursor = getTable(table).openCursor(false);
         for (cursor.seekKey(Keys.EMPTY); cursor.isValid; cursor.advanceRow()) {
             output.batch().writeValue(table, cursor.copyKey(), cursor.isTombstone() ? null : cursor.copyValueBytes());
         }
@@ -152,7 +164,7 @@ final class CheckpointWriter {
     private void freeGroups(KeyRange range, GroupWriter writer) {
         previous.view().scanRange(IndexTable.GROUPS, range, false, (key, value) -> {
             GroupKey group = new GroupKey(key.toByteArray());
-            if (memtable.findGroupHead(group) == 0 && victimKeys.findGroupHead(group) == 0) {
+            if (!memtable.hasGroup(group) && !victimKeys.hasGroup(group)) {
                 byte[] previousRoot = value.toByteArray();
                 writer.freeGroup(GroupRoot.decodeRoot(previousRoot));
                 roots.recordChange(group, previous.number() + 1, Keys.EMPTY, previousRoot);
@@ -161,14 +173,10 @@ final class CheckpointWriter {
         });
     }
 
-    private void writeGroup(GroupKey group, GroupWriter writer) throws IOException {
-        MemtableRows writes = findRows(memtable, group);
-        if (writes != null && writes.isEmpty()) {
-            writes = null; // Only the header has changed.
-        }
-        MemtableRows keys = findRows(victimKeys, group);
-        boolean isDeleted = getTable(IndexTable.GROUPS).findDeletedRange(group.bytes()) != null;
-        if (writes == null && keys == null && !isDeleted) {
+    private void writeGroup(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer) throws IOException {
+        boolean isInVictim = victimKeys.hasGroup(group);
+        boolean isDeleted = memtable.isGroupDeleted(group, memtable.getPublishedBytes());
+        if (writes == null && !isInVictim && !isDeleted) {
             return;
         }
         GroupRoot previousRoot = roots.readRoot(group, previous, Access.CHECKPOINT);
@@ -177,7 +185,8 @@ final class CheckpointWriter {
             writer.freeGroup(root);
             root = GroupRoot.EMPTY;
         }
-        root = writer.updateGroup(group, root, writes, keys);
+        root = writer.updateGroup(
+                group, root, writes, isInVictim ? victimKeys.findRows(group, victimKeys.getPublishedBytes()) : null);
         if (!root.equals(previousRoot)) {
             byte[] encodedRoot = root.encodeRoot();
             output.batch().writeValue(IndexTable.GROUPS, group.bytes(), root.tree() == null ? null : encodedRoot);
@@ -187,14 +196,5 @@ final class CheckpointWriter {
 
     private MemtableRows getTable(IndexTable table) {
         return memtable.getTable(table, memtable.getPublishedBytes());
-    }
-
-    private static @Nullable MemtableRows findRows(Memtable source, GroupKey group) {
-        int head = source.findGroupHead(group);
-        return head == 0 ? null : getRows(source, head);
-    }
-
-    private static MemtableRows getRows(Memtable source, int head) {
-        return source.getRows(head, source.getPublishedBytes());
     }
 }

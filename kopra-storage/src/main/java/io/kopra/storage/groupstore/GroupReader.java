@@ -34,9 +34,9 @@ final class GroupReader implements GroupRows {
             MemtableRows rows = layers.get(index);
             int value = rows.findValue(key);
             if (value != 0) {
-                int valueBytes = SkipList.getValueBytes(rows.buffer(), value);
+                int valueBytes = ValueRef.getValueBytes(rows.buffer, value);
                 if (valueBytes != RowCursor.TOMBSTONE) {
-                    sink.acceptValue(rows.buffer(), value + SkipList.VALUE_BYTES_FIELD, valueBytes);
+                    sink.acceptValue(rows.buffer, ValueRef.getValueOffset(rows.buffer, value), valueBytes);
                 }
                 return;
             }

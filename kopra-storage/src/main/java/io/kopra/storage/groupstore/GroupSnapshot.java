@@ -50,6 +50,10 @@ final class GroupSnapshot implements StoreSnapshot {
         }
         ReadGate gate = beginRead();
         try {
+            generation.active().prefetchGroups(groups, 1);
+            if (generation.frozen() != null) {
+                generation.frozen().prefetchGroups(groups, 1);
+            }
             roots.prefetchRoots(groups);
             roots.prefetchPages(groups);
         } finally {
@@ -67,9 +71,7 @@ final class GroupSnapshot implements StoreSnapshot {
         ReadGate gate = beginRead();
         try {
             byte[] keyBytes = key.toByteArray();
-            List<MemtableRows> layers = table == Table.HEADERS && !mayChangeHeader(new GroupKey(keyBytes))
-                    ? List.of()
-                    : listTableLayers(indexTable);
+            List<MemtableRows> layers = listTableLayers(indexTable);
             return getLayeredValue(
                     layers, keyBytes, _ -> generation.checkpoint().view().getValue(indexTable, keyBytes));
         } finally {
@@ -128,8 +130,8 @@ final class GroupSnapshot implements StoreSnapshot {
 
     GroupRoot readRoot(GroupKey group, Access access) {
         Memtable frozen = generation.frozen();
-        return isGroupDeleted(generation.active(), activeLimit, group)
-                        || (frozen != null && isGroupDeleted(frozen, frozen.getPublishedBytes(), group))
+        return generation.active().isGroupDeleted(group, activeLimit)
+                        || (frozen != null && frozen.isGroupDeleted(group, frozen.getPublishedBytes()))
                 ? GroupRoot.EMPTY
                 : roots.readRoot(group, generation.checkpoint(), access);
     }
@@ -151,28 +153,14 @@ final class GroupSnapshot implements StoreSnapshot {
     /** Returns the group's rows in the memtables, newest first. */
     List<MemtableRows> listGroupLayers(GroupKey group) {
         Memtable frozen = generation.frozen();
-        MemtableRows activeRows = findRows(generation.active(), activeLimit, group);
-        MemtableRows frozenRows = frozen == null || isGroupDeleted(generation.active(), activeLimit, group)
+        MemtableRows activeRows = generation.active().findRows(group, activeLimit);
+        MemtableRows frozenRows = frozen == null || generation.active().isGroupDeleted(group, activeLimit)
                 ? null
-                : findRows(frozen, frozen.getPublishedBytes(), group);
+                : frozen.findRows(group, frozen.getPublishedBytes());
         if (frozenRows == null) {
             return activeRows == null ? List.of() : List.of(activeRows);
         }
         return activeRows == null ? List.of(frozenRows) : List.of(activeRows, frozenRows);
-    }
-
-    private static @Nullable MemtableRows findRows(Memtable memtable, int limit, GroupKey group) {
-        int head = memtable.findGroupHead(group);
-        return head == 0 ? null : memtable.getRows(head, limit);
-    }
-
-    private static boolean isGroupDeleted(Memtable memtable, int limit, GroupKey group) {
-        return memtable.getTable(IndexTable.GROUPS, limit).findDeletedRange(group.bytes()) != null;
-    }
-
-    private boolean mayChangeHeader(GroupKey group) {
-        Memtable frozen = generation.frozen();
-        return generation.active().mayChangeHeader(group) || (frozen != null && frozen.mayChangeHeader(group));
     }
 
     private List<MemtableRows> listTableLayers(IndexTable table) {

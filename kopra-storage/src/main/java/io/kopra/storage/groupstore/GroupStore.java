@@ -116,7 +116,7 @@ public final class GroupStore implements OrderedStore, Closeable {
         synchronized (writeLock) {
             runGuarded(() -> {
                 Memtable memtable = generations.getCurrent().active();
-                writes.forEach(new MemtableWriter(memtable)::applyWrite);
+                new MemtableWriter(memtable).applyWrites(writes);
                 memtable.publishWrites();
                 appliedProgress = progress;
             });

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -70,7 +71,7 @@ final class GroupWriter {
         PageRef tree = root.tree();
         List<PageRef> deltas = root.deltas();
         Set<Long> victimPaths = victimKeys == null || tree == null ? Set.of() : findVictimPaths(tree, victimKeys);
-        boolean hasVictimDelta = victimKeys != null && deltas.stream().anyMatch(writer::isVictim);
+        boolean hasVictimDelta = Iterables.any(deltas, writer::isVictim);
         boolean hasVictim = hasVictimDelta || !victimPaths.isEmpty();
         if (writes == null && !hasVictim) {
             return root;

@@ -1,73 +1,53 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.kopra.core.model.InvariantViolationError;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes since a checkpoint, in one buffer: a {@link SkipList} for each {@link IndexTable}, and a hash table with
- * one for each group. One thread writes, and any thread reads without a lock.
- *
- * <p>A range delete removes the keys that its list has, and is recorded so that it hides those of older layers. The
- * recorded ranges of a list are disjoint, and never change.
+ * The writes since a checkpoint, in one buffer: a {@link GroupTable} with each group's header and rows, and a
+ * {@link SkipList} for each other {@link IndexTable}. One thread writes, and any thread reads without a lock.
  */
 final class Memtable {
     private static final int INITIAL_FREE_BYTES = 4 << 10;
-    private static final int BYTES_PER_BUCKET = 512;
-    private static final int FIRST_BUCKET_OFFSET = Integer.BYTES;
+    private static final int BYTES_PER_SLOT = 512;
 
-    /** A group's head node has no previous node. The field holds the next head of its bucket instead. */
-    private static final int NEXT_GROUP_FIELD = SkipList.PREVIOUS_FIELD;
-
-    /**
-     * A group's head node has one more link than it has levels: to the group's node in {@link IndexTable#HEADERS}, whose
-     * list is so long that a search takes a dozen cache misses.
-     */
-    private static final int HEADER_LINK_LEVEL = SkipList.MAX_HEIGHT;
-
-    private final MemtableMemory memory;
-    private final int bucketCount;
+    private final MemtableBuffer memory;
+    private final GroupTable groups;
+    private final SkipListWriter lists;
+    private final RowArrayWriter arrays;
     private final Map<IndexTable, Integer> tableHeads = new EnumMap<>(IndexTable.class);
-    private final int[] predecessors = new int[SkipList.MAX_HEIGHT];
-    private final SplittableRandom heightRandom = new SplittableRandom(0);
     private final AtomicLong skippedKeyCount = new AtomicLong();
-
-    private volatile MemorySource.Block block;
 
     /** The end of the writes that snapshots may see. */
     private volatile int publishedBytes;
 
-    private ByteBuffer buffer;
-    private int usedBytes;
-    private int groupCount;
+    private volatile boolean hasDeletedGroups;
 
-    Memtable(MemtableMemory memory, int expectedBytes) {
-        this.memory = memory;
-        this.bucketCount = Integer.highestOneBit(Math.max(1, expectedBytes / BYTES_PER_BUCKET));
-        this.usedBytes = getBucketField(bucketCount);
-        this.block = memory.acquireBlock(usedBytes + INITIAL_FREE_BYTES);
-        this.buffer = block.buffer();
-        MemorySegment.ofBuffer(buffer.slice(0, usedBytes)).fill((byte) 0);
+    Memtable(MemtableMemory blocks, int expectedBytes) {
+        int slotCount = IntMath.ceilingPowerOfTwo(Math.max(2, expectedBytes / BYTES_PER_SLOT));
+        this.memory = new MemtableBuffer(blocks, GroupTable.measureTable(slotCount) + INITIAL_FREE_BYTES);
+        this.groups = new GroupTable(memory, slotCount);
+        this.lists = new SkipListWriter(memory);
+        this.arrays = new RowArrayWriter(memory, lists);
         for (IndexTable table : IndexTable.values()) {
-            tableHeads.put(table, allocateNode(Keys.EMPTY, SkipList.MAX_HEIGHT));
+            tableHeads.put(table, lists.allocateHead());
         }
         publishWrites();
     }
 
     /** Makes all writes so far visible, atomically. */
     void publishWrites() {
-        publishedBytes = usedBytes;
+        publishedBytes = memory.getUsedBytes();
     }
 
     int getPublishedBytes() {
@@ -75,112 +55,104 @@ final class Memtable {
     }
 
     boolean hasRowWrites() {
-        return getTable(IndexTable.GROUPS, publishedBytes).hasDeletedRanges() || groupCount > 0;
+        return hasDeletedGroups || groups.getGroupCount() > 0;
     }
 
     MemtableRows getTable(IndexTable table, int limit) {
-        return getRows(getTableHead(table), limit);
+        return table == IndexTable.HEADERS
+                ? new HeaderRows(getBuffer(), groups, getTableHead(table), limit)
+                : new ListRows(getBuffer(), getTableHead(table), limit);
     }
 
-    MemtableRows getRows(int head, int limit) {
-        return new MemtableRows(block.buffer(), head, limit);
+    /** Returns null if {@code group} has no row, tombstone or deleted range below {@code limit}. */
+    @Nullable
+    MemtableRows findRows(GroupKey group, int limit) {
+        ByteBuffer buffer = getBuffer();
+        int slot = groups.findSlot(buffer, group);
+        return slot == 0 ? null : RowArray.findVisibleRows(buffer, GroupTable.getNewestArray(buffer, slot), limit);
     }
 
-    int getTableHead(IndexTable table) {
-        return Objects.requireNonNull(tableHeads.get(table));
+    /** Returns whether a delete of whole groups hides the rows that {@code group} has in older layers. */
+    boolean isGroupDeleted(GroupKey group, int limit) {
+        return hasDeletedGroups && getTable(IndexTable.GROUPS, limit).findDeletedRange(group.bytes()) != null;
     }
 
-    /** Returns the head of the group's list, or 0. */
-    int findGroupHead(GroupKey group) {
-        ByteBuffer current = block.buffer();
-        int head = SkipList.readLink(current, getBucketField(group));
-        while (head != 0 && SkipList.compareKey(current, head, group.bytes()) != 0) {
-            head = current.getInt(head + NEXT_GROUP_FIELD);
+    boolean hasGroup(GroupKey group) {
+        return groups.findSlot(getBuffer(), group) != 0;
+    }
+
+    /** Returns all groups, nearly in key order. No write may run concurrently or later. */
+    FrozenGroups listGroups() {
+        return new FrozenGroups(getBuffer(), groups.listSortedSlots(), publishedBytes);
+    }
+
+    /** Overlaps the cache misses of about {@code searchCount} searches in each group of {@code keys}. Any thread may call this. */
+    void prefetchGroups(List<GroupKey> keys, int searchCount) {
+        ByteBuffer buffer = getBuffer();
+        int[] slots = new int[keys.size()];
+        for (int index = 0; index < slots.length; index++) {
+            slots[index] = groups.getFirstSlot(buffer, keys.get(index));
         }
-        return head;
+        GroupTable.prefetchSlots(buffer, slots, searchCount * RowArray.MAX_PREFETCHED_SEARCH_BYTES);
     }
 
-    /** Returns the head of the group's list, which is created if necessary. */
-    int addGroup(GroupKey group) {
-        int head = findGroupHead(group);
-        if (head == 0) {
-            head = allocateNode(group.bytes(), HEADER_LINK_LEVEL + 1);
-            buffer.putInt(head + NEXT_GROUP_FIELD, buffer.getInt(getBucketField(group)));
-            writeLink(getBucketField(group), head);
-            groupCount++;
+    void addGroup(GroupKey group) {
+        groups.addGroup(group);
+    }
+
+    /** Applies {@code mutations}, which were parsed from {@code effects}. Values stay in one copy of that encoding. */
+    void writeEffects(GroupKey group, ByteString effects, MutationList mutations) {
+        int effectsOffset = memory.appendBytes(effects);
+        int slot = groups.addGroup(group);
+        int older = GroupTable.getNewestArray(memory.bytes, slot);
+        if (arrays.canAddMutations(older, mutations)) {
+            groups.setNewestArray(slot, arrays.addMutations(older, mutations, effectsOffset));
+            return;
         }
-        return head;
-    }
-
-    /** Returns the heads of all groups, in no order. No write may run concurrently. */
-    int[] listGroupHeads() {
-        int[] heads = new int[groupCount];
-        int index = 0;
-        for (int bucket = 0; bucket < bucketCount; bucket++) {
-            for (int head = buffer.getInt(getBucketField(bucket));
-                    head != 0;
-                    head = buffer.getInt(head + NEXT_GROUP_FIELD)) {
-                heads[index++] = head;
+        int head = acquireList(slot);
+        for (int index = 0; index < mutations.getCount(); index++) {
+            KeyRange range = mutations.getRange(index);
+            if (range == null) {
+                lists.insertValue(
+                        head,
+                        mutations.getKey(index),
+                        effectsOffset + mutations.getValueOffset(index),
+                        mutations.getValueBytes(index));
+            } else {
+                addSkippedKeys(lists.deleteRange(head, range));
             }
         }
-        return heads;
-    }
-
-    /** Returns the heads of all groups, ordered by their first four key bytes. RocksDB gains as much from that as from a full sort. */
-    int[] listSortedGroupHeads() {
-        return Arrays.stream(listGroupHeads())
-                .mapToLong(head -> (long) buffer.getInt(head + SkipList.KEY_FIELD) << Integer.SIZE | head)
-                .sorted()
-                .mapToInt(sortKey -> (int) sortKey)
-                .toArray();
     }
 
     /** Writes a tombstone if {@code value} is null. */
-    void writeValue(int head, byte[] key, @Nullable ByteString value) {
-        insertValue(head, key, copyValue(value));
+    void writeRow(GroupKey group, byte[] key, @Nullable ByteString value) {
+        lists.writeValue(acquireList(groups.addGroup(group)), key, value);
     }
 
-    /** The only way to add a key to {@link IndexTable#HEADERS}. */
-    void writeHeader(GroupKey group, @Nullable ByteString header) {
-        int field = SkipList.getNextField(addGroup(group), HEADER_LINK_LEVEL);
-        int node = buffer.getInt(field);
-        if (node == 0) {
-            writeLink(field, insertValue(getTableHead(IndexTable.HEADERS), group.bytes(), copyValue(header)));
-        } else {
-            linkValue(node, copyValue(header));
-        }
+    /** Writes a tombstone if {@code value} is null. */
+    void writeHeader(GroupKey group, @Nullable ByteString value) {
+        int slot = groups.addGroup(group);
+        lists.writeValue(GroupTable.getNode(memory.bytes, slot), value);
     }
 
-    /** Returns false if a search of {@link IndexTable#HEADERS} would find neither the header nor a deleted range. */
-    boolean mayChangeHeader(GroupKey group) {
-        int head = findGroupHead(group);
-        return (head != 0 && SkipList.readLink(block.buffer(), SkipList.getNextField(head, HEADER_LINK_LEVEL)) != 0)
-                || getTable(IndexTable.HEADERS, publishedBytes).hasDeletedRanges();
+    /** Writes to a table other than {@link IndexTable#HEADERS}, a tombstone if {@code value} is null. */
+    void writeValue(IndexTable table, byte[] key, @Nullable ByteString value) {
+        lists.writeValue(getTableHead(table), key, value);
     }
 
-    void deleteRange(int head, KeyRange range) {
-        if (range.isEmpty()) {
-            return;
-        }
-        removeKeys(SkipList.findCeiling(buffer, head, range.start()), range.end());
-        int rangesHead = buffer.getInt(head + SkipList.RANGES_FIELD);
-        if (rangesHead == 0) {
-            rangesHead = allocateNode(Keys.EMPTY, SkipList.MAX_HEIGHT);
-            writeLink(head + SkipList.RANGES_FIELD, rangesHead);
-        }
-        addUncoveredParts(rangesHead, range);
+    void deleteRows(GroupKey group, KeyRange range) {
+        addSkippedKeys(lists.deleteRange(acquireList(groups.addGroup(group)), range));
     }
 
-    /** Deletes every group whose key is in {@code range}. */
-    void deleteGroups(KeyRange range) {
-        for (int head : listGroupHeads()) {
-            if (SkipList.compareKey(buffer, head, range.start()) >= 0
-                    && SkipList.compareKey(buffer, head, range.end()) < 0) {
-                removeKeys(SkipList.getNext(buffer, head), null);
-            }
+    /** For {@link IndexTable#GROUPS}, deletes the rows of every group whose key is in {@code range}. */
+    void deleteRange(IndexTable table, KeyRange range) {
+        if (table == IndexTable.HEADERS) {
+            Arrays.stream(listNodes(range)).forEach(lists::removeValue);
+        } else if (table == IndexTable.GROUPS) {
+            Arrays.stream(listNodes(range)).forEach(this::removeRows);
+            hasDeletedGroups = true;
         }
-        addSkippedKeys(groupCount);
-        deleteRange(getTableHead(IndexTable.GROUPS), range);
+        addSkippedKeys(lists.deleteRange(getTableHead(table), range));
     }
 
     /** Counts keys that were passed in vain, and would not have been after a checkpoint. */
@@ -194,142 +166,41 @@ final class Memtable {
         return skippedKeyCount.get();
     }
 
-    /** Moves a memtable that only old snapshots need out of the memory budget. */
     void spillToFile() throws IOException {
-        replaceBlock(memory.spillBlock(buffer.slice(0, usedBytes)));
+        memory.spillToFile();
     }
 
     /** Returns the current memory. */
     MemorySource.Block getBlock() {
-        return block;
+        return memory.getBlock();
     }
 
-    private void removeKeys(int firstNode, byte @Nullable [] end) {
-        int skippedCount = 0;
-        for (int node = firstNode;
-                node != 0 && (end == null || SkipList.compareKey(buffer, node, end) < 0);
-                node = SkipList.getNext(buffer, node)) {
-            if (SkipList.findVisibleValue(buffer, node, usedBytes) == 0) {
-                skippedCount++;
-            } else {
-                linkValue(node, allocateValue(SkipList.REMOVED));
-            }
-        }
-        addSkippedKeys(skippedCount);
+    private ByteBuffer getBuffer() {
+        return getBlock().buffer();
     }
 
-    /** A recorded range is a node whose key is the start, and whose only value is the end. */
-    private void addUncoveredParts(int rangesHead, KeyRange range) {
-        byte[] start = range.start();
-        int predecessor = SkipList.findPredecessor(buffer, rangesHead, start, null);
-        int skippedCount = 0;
-        for (int node = predecessor == rangesHead ? SkipList.getNext(buffer, rangesHead) : predecessor;
-                node != 0 && SkipList.compareKey(buffer, node, range.end()) < 0;
-                node = SkipList.getNext(buffer, node)) {
-            if (SkipList.compareKey(buffer, node, start) > 0) {
-                writeValue(rangesHead, start, UnsafeByteOperations.unsafeWrap(SkipList.copyKey(buffer, node)));
-            }
-            byte[] coveredEnd = SkipList.copyValue(buffer, buffer.getInt(node + SkipList.VALUE_FIELD));
-            if (Arrays.compareUnsigned(coveredEnd, start) > 0) {
-                start = coveredEnd;
-            }
-            skippedCount++;
-        }
-        if (Arrays.compareUnsigned(start, range.end()) < 0) {
-            writeValue(rangesHead, start, UnsafeByteOperations.unsafeWrap(range.end()));
-        }
-        addSkippedKeys(skippedCount);
+    private int getTableHead(IndexTable table) {
+        return Objects.requireNonNull(tableHeads.get(table));
     }
 
-    /** Returns the node of {@code key}. */
-    private int insertValue(int head, byte[] key, int value) {
-        int predecessor = SkipList.findPredecessor(buffer, head, key, predecessors);
-        int successor = SkipList.getNext(buffer, predecessor);
-        if (successor != 0 && SkipList.compareKey(buffer, successor, key) == 0) {
-            linkValue(successor, value);
-            return successor;
-        }
-        int height = Math.min(SkipList.MAX_HEIGHT, 1 + Integer.numberOfTrailingZeros(heightRandom.nextInt()) / 2);
-        int node = allocateNode(key, height);
-        buffer.putInt(node + SkipList.VALUE_FIELD, value);
-        buffer.putInt(node + SkipList.PREVIOUS_FIELD, predecessor == head ? 0 : predecessor);
-        for (int level = 0; level < height; level++) {
-            int field = SkipList.getNextField(predecessors[level], level);
-            buffer.putInt(SkipList.getNextField(node, level), buffer.getInt(field));
-            writeLink(field, node);
-        }
-        if (successor != 0) {
-            writeLink(successor + SkipList.PREVIOUS_FIELD, node);
-        }
-        return node;
+    /** Returns the head of the group's skip list, which is created if necessary. */
+    private int acquireList(int slot) {
+        int array = arrays.moveToList(GroupTable.getNewestArray(memory.bytes, slot));
+        groups.setNewestArray(slot, array);
+        return memory.bytes.getInt(array + RowArray.ENTRIES_FIELD);
     }
 
-    private void linkValue(int node, int value) {
-        buffer.putInt(value + SkipList.OLDER_VALUE_FIELD, buffer.getInt(node + SkipList.VALUE_FIELD));
-        writeLink(node + SkipList.VALUE_FIELD, value);
+    private void removeRows(int node) {
+        int slot = groups.addGroup(new GroupKey(SkipList.copyKey(memory.bytes, node)));
+        groups.setNewestArray(slot, arrays.removeRows(GroupTable.getNewestArray(memory.bytes, slot)));
     }
 
-    /** Links are aligned, so a reader sees the old one or the new one. */
-    private void writeLink(int field, int target) {
-        VarHandle.releaseFence();
-        buffer.putInt(field, target);
-    }
-
-    private int allocateNode(byte[] key, int height) {
-        if (key.length > Keys.MAX_KEY_BYTES) {
-            throw new InvariantViolationError(
-                    "Key too long: keyBytes=%d, maxKeyBytes=%d".formatted(key.length, Keys.MAX_KEY_BYTES));
-        }
-        // listSortedGroupHeads reads four key bytes.
-        int start = allocateBytes(Integer.BYTES * height + SkipList.KEY_FIELD + Math.max(key.length, Integer.BYTES));
-        int node = start + Integer.BYTES * height;
-        for (int field = start; field < node + SkipList.KEY_LENGTH_FIELD; field += Integer.BYTES) {
-            buffer.putInt(field, 0);
-        }
-        buffer.putShort(node + SkipList.KEY_LENGTH_FIELD, (short) key.length).put(node + SkipList.KEY_FIELD, key);
-        return node;
-    }
-
-    private int copyValue(@Nullable ByteString value) {
-        if (value == null) {
-            return allocateValue(RowCursor.TOMBSTONE);
-        }
-        int offset = allocateValue(value.size());
-        value.copyTo(buffer.position(offset + SkipList.VALUE_BYTES_FIELD));
-        return offset;
-    }
-
-    private int allocateValue(int valueBytes) {
-        int value = allocateBytes(SkipList.VALUE_BYTES_FIELD + Math.max(0, valueBytes));
-        buffer.putInt(value + SkipList.OLDER_VALUE_FIELD, 0).putInt(value + SkipList.VALUE_LENGTH_FIELD, valueBytes);
-        return value;
-    }
-
-    /** May replace {@link #buffer} with a larger copy. A running read finishes on the old one. */
-    private int allocateBytes(int sizeBytes) {
-        int offset = usedBytes;
-        int end = Math.addExact(offset, sizeBytes + Integer.BYTES - 1) & -Integer.BYTES;
-        if (end > buffer.capacity()) {
-            MemorySource.Block larger = memory.allocateLargerBlock(end);
-            larger.buffer().put(0, buffer, 0, offset);
-            replaceBlock(larger);
-        }
-        usedBytes = end;
-        return offset;
-    }
-
-    private void replaceBlock(MemorySource.Block replacement) {
-        MemorySource.Block previous = block;
-        block = replacement;
-        buffer = replacement.buffer();
-        memory.retireBlock(previous);
-    }
-
-    private int getBucketField(GroupKey group) {
-        return getBucketField((int) group.hash() & (bucketCount - 1));
-    }
-
-    private static int getBucketField(int bucket) {
-        return FIRST_BUCKET_OFFSET + Integer.BYTES * bucket;
+    private int[] listNodes(KeyRange range) {
+        ByteBuffer buffer = memory.bytes;
+        return IntStream.rangeClosed(groups.getPartition(range.start()), groups.getPartition(range.end()))
+                .flatMap(partition -> groups.listNodes(buffer, partition))
+                .filter(node -> SkipList.compareKey(buffer, node, range.start()) >= 0
+                        && SkipList.compareKey(buffer, node, range.end()) < 0)
+                .toArray();
     }
 }

@@ -57,12 +57,16 @@ final class MemtableMemory {
         }
     }
 
-    /** Frees or reuses a block that no read uses. */
+    /** Takes a block that no read uses. Keeps the larger of it and the spare block, which saves a memtable from growing. */
     private synchronized void releaseBlock(MemorySource.Block block) {
-        if (spareBlock == null && !block.buffer().isReadOnly() && block.buffer().capacity() <= fullBlockBytes) {
+        MemorySource.Block freed = block;
+        int capacityBytes = block.buffer().capacity();
+        if (!block.buffer().isReadOnly() && capacityBytes > getSpareBytes() && capacityBytes <= fullBlockBytes) {
+            freed = spareBlock;
             spareBlock = block;
-        } else {
-            block.releaseAction().run();
+        }
+        if (freed != null) {
+            freed.releaseAction().run();
         }
     }
 

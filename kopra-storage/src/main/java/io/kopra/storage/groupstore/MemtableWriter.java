@@ -1,128 +1,103 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.WireFormat;
-import io.kopra.api.proto.Mutation;
-import io.kopra.api.proto.Row;
+import io.kopra.core.environment.CacheLines;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
-import io.kopra.core.model.InvariantViolationError;
-import io.kopra.core.proto.Effects;
-import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Applies store writes to a memtable. It reads encoded effects without building their messages. */
-record MemtableWriter(Memtable memtable) {
-    void applyWrite(StoreWrite write) {
-        switch (write) {
-            case StoreWrite.ApplyEffects(ByteString groupKey, ByteString effects) -> applyEffects(groupKey, effects);
-            case StoreWrite.Put(Table table, ByteString key, ByteString value) -> writeValue(table, key, value);
-            case StoreWrite.Delete(Table table, ByteString key) -> writeValue(table, key, null);
-            case StoreWrite.DeleteRange(Table table, ByteString start, ByteString end) ->
-                deleteRange(table, start, end);
+/** Applies store writes to a memtable, in windows whose cache misses overlap. */
+final class MemtableWriter {
+    private static final int WINDOW_WRITE_COUNT = 32;
+    private static final int TYPICAL_MUTATION_COUNT = 3;
+
+    private final Memtable memtable;
+    private final MutationList mutations = new MutationList();
+
+    MemtableWriter(Memtable memtable) {
+        this.memtable = memtable;
+    }
+
+    void applyWrites(List<StoreWrite> writes) {
+        Lists.partition(writes, WINDOW_WRITE_COUNT).forEach(this::applyWindow);
+    }
+
+    private void applyWindow(List<StoreWrite> writes) {
+        prefetchBytes(writes);
+        List<GroupKey> groups = new ArrayList<>(writes.size());
+        for (StoreWrite write : writes) {
+            if (write instanceof StoreWrite.ApplyEffects effects) {
+                groups.add(new GroupKey(effects.keyPrefix().toByteArray()));
+            } else if (write instanceof StoreWrite.Put put && put.table() == Table.HEADERS) {
+                groups.add(new GroupKey(put.key().toByteArray()));
+            }
+        }
+        memtable.prefetchGroups(groups, TYPICAL_MUTATION_COUNT);
+        Iterator<GroupKey> group = groups.iterator();
+        for (StoreWrite write : writes) {
+            switch (write) {
+                case StoreWrite.ApplyEffects effects -> applyEffects(group.next(), effects.effects());
+                case StoreWrite.Put put
+                when put.table() == Table.HEADERS -> memtable.writeHeader(group.next(), put.value());
+                case StoreWrite.Put(Table table, ByteString key, ByteString value) -> writeValue(table, key, value);
+                case StoreWrite.Delete(Table table, ByteString key) -> writeValue(table, key, null);
+                case StoreWrite.DeleteRange(Table table, ByteString start, ByteString end) ->
+                    deleteRange(table, start, end);
+            }
+        }
+    }
+
+    /** Another thread has created the writes, so none of their bytes are in this processor's cache. */
+    private static void prefetchBytes(List<StoreWrite> writes) {
+        int sum = 0;
+        for (StoreWrite write : writes) {
+            if (write instanceof StoreWrite.ApplyEffects effects) {
+                sum += loadEnds(effects.keyPrefix()) + loadEnds(effects.effects());
+            } else if (write instanceof StoreWrite.Put put) {
+                sum += loadEnds(put.key()) + loadEnds(put.value());
+            }
+        }
+        CacheLines.retainLoad(sum);
+    }
+
+    private static int loadEnds(ByteString bytes) {
+        return bytes.isEmpty() ? 0 : bytes.byteAt(0) + bytes.byteAt(bytes.size() - 1);
+    }
+
+    private void applyEffects(GroupKey group, ByteString effects) {
+        if (!effects.isEmpty()) {
+            mutations.parseEffects(effects);
+            memtable.writeEffects(group, effects, mutations);
         }
     }
 
     private void writeValue(Table table, ByteString key, @Nullable ByteString value) {
         if (table == Table.HEADERS) {
             memtable.writeHeader(new GroupKey(key.toByteArray()), value);
+        } else if (table == Table.ROWS) {
+            memtable.writeRow(new GroupKey(GroupKey.extractGroupKey(key).toByteArray()), copyRowKey(key), value);
         } else {
-            memtable.writeValue(selectList(table, key), copyListKey(table, key), value);
+            memtable.writeValue(IndexTable.fromTable(table), key.toByteArray(), value);
         }
-    }
-
-    private int selectList(Table table, ByteString key) {
-        return table == Table.ROWS
-                ? addGroup(GroupKey.extractGroupKey(key))
-                : memtable.getTableHead(IndexTable.fromTable(table));
-    }
-
-    private int addGroup(ByteString groupKey) {
-        return memtable.addGroup(new GroupKey(groupKey.toByteArray()));
-    }
-
-    private static byte[] copyListKey(Table table, ByteString key) {
-        return (table == Table.ROWS
-                        ? key.substring(GroupKey.extractGroupKey(key).size())
-                        : key)
-                .toByteArray();
     }
 
     private void deleteRange(Table table, ByteString start, ByteString end) {
-        if (table == Table.ROWS && !GroupKey.hasGroupKey(start) && !GroupKey.hasGroupKey(end)) {
-            memtable.deleteGroups(new KeyRange(start.toByteArray(), end.toByteArray()));
-            return;
-        }
-        int head =
-                table == Table.ROWS ? addGroup(GroupKey.extractSharedGroupKey(start, end)) : selectList(table, start);
-        memtable.deleteRange(head, new KeyRange(copyListKey(table, start), copyListKey(table, end)));
-    }
-
-    private void applyEffects(ByteString groupKey, ByteString effects) {
-        if (effects.isEmpty()) {
-            return;
-        }
-        int head = addGroup(groupKey);
-        CodedInputStream input = effects.newCodedInput();
-        input.enableAliasing(true);
-        try {
-            while (!input.isAtEnd()) {
-                int fieldNumber = readFieldNumber(input);
-                if (fieldNumber != Effects.MUTATIONS_FIELD_NUMBER) {
-                    throw createFieldFailure(fieldNumber);
-                }
-                int outerLimit = input.pushLimit(input.readRawVarint32());
-                do {
-                    applyMutation(head, input);
-                } while (!input.isAtEnd());
-                input.popLimit(outerLimit);
-            }
-        } catch (IOException e) {
-            throw new InvariantViolationError("Committed effects are malformed: sizeBytes=" + effects.size(), e);
-        }
-    }
-
-    private void applyMutation(int head, CodedInputStream input) throws IOException {
-        int kind = readFieldNumber(input);
-        switch (kind) {
-            case Mutation.DELETE_FIELD_NUMBER -> memtable.writeValue(head, input.readByteArray(), null);
-            case Mutation.PUT_FIELD_NUMBER, Mutation.DELETE_RANGE_FIELD_NUMBER -> applyPair(head, kind, input);
-            default -> throw createFieldFailure(kind);
-        }
-    }
-
-    /** A {@code Row} and a {@code KeyRange} have the same encoding. */
-    private void applyPair(int head, int kind, CodedInputStream input) throws IOException {
-        int outerLimit = input.pushLimit(input.readRawVarint32());
-        byte[] key = Keys.EMPTY;
-        ByteString valueOrEnd = ByteString.EMPTY;
-        while (!input.isAtEnd()) {
-            int fieldNumber = readFieldNumber(input);
-            switch (fieldNumber) {
-                case Row.KEY_FIELD_NUMBER -> key = input.readByteArray();
-                case Row.VALUE_FIELD_NUMBER -> valueOrEnd = input.readBytes();
-                default -> throw createFieldFailure(fieldNumber);
-            }
-        }
-        input.popLimit(outerLimit);
-        if (kind == Mutation.PUT_FIELD_NUMBER) {
-            memtable.writeValue(head, key, valueOrEnd);
+        if (table == Table.ROWS && (GroupKey.hasGroupKey(start) || GroupKey.hasGroupKey(end))) {
+            memtable.deleteRows(
+                    new GroupKey(GroupKey.extractSharedGroupKey(start, end).toByteArray()),
+                    new KeyRange(copyRowKey(start), copyRowKey(end)));
         } else {
-            memtable.deleteRange(head, new KeyRange(key, valueOrEnd.toByteArray()));
+            memtable.deleteRange(
+                    table == Table.ROWS ? IndexTable.GROUPS : IndexTable.fromTable(table),
+                    new KeyRange(start.toByteArray(), end.toByteArray()));
         }
     }
 
-    private static int readFieldNumber(CodedInputStream input) throws IOException {
-        int tag = input.readTag();
-        if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-            throw createFieldFailure(WireFormat.getTagFieldNumber(tag));
-        }
-        return WireFormat.getTagFieldNumber(tag);
-    }
-
-    private static IOException createFieldFailure(int fieldNumber) {
-        return new InvalidProtocolBufferException("Unexpected field: fieldNumber=" + fieldNumber);
+    private static byte[] copyRowKey(ByteString key) {
+        return key.substring(GroupKey.extractGroupKey(key).size()).toByteArray();
     }
 }

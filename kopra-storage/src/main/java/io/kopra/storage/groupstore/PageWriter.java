@@ -2,10 +2,13 @@ package io.kopra.storage.groupstore;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** Writes, moves and frees pages for one thread of a checkpoint. */
 final class PageWriter {
+    private static final int EVICTIONS_PER_PREFETCH = 64;
+
     private final PageReader reader;
     private final CheckpointOutput output;
     private final RecordCodec codec = new RecordCodec();
@@ -74,10 +77,8 @@ final class PageWriter {
     /** Records that the new checkpoint does not refer to the page. Older ones can still read it. */
     void freePage(PageRef ref) {
         reader.segments().getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
-        try (PinnedBytes cached = reader.cache().findEntry(ref.address(), false)) {
-            if (cached != null) {
-                obsoleteAddresses.add(ref.address());
-            }
+        if (reader.cache().mayContain(ref.address())) {
+            obsoleteAddresses.add(ref.address());
         }
     }
 
@@ -95,6 +96,12 @@ final class PageWriter {
 
     /** Removes the freed pages from the cache. Called once, after the checkpoint is published. */
     void evictFreedPages() {
-        obsoleteAddresses.build().forEach(reader.cache()::removeEntry);
+        long[] addresses = obsoleteAddresses.build().toArray();
+        for (int start = 0; start < addresses.length; start += EVICTIONS_PER_PREFETCH) {
+            long[] slice =
+                    Arrays.copyOfRange(addresses, start, Math.min(addresses.length, start + EVICTIONS_PER_PREFETCH));
+            reader.cache().prefetchEntries(slice, slice.length);
+            Arrays.stream(slice).forEach(reader.cache()::removeEntry);
+        }
     }
 }

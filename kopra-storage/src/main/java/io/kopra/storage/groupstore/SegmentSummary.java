@@ -34,9 +34,10 @@ final class SegmentSummary {
         CodedInputStream input = CodedInputStream.newInstance(summary);
         try {
             while (!input.isAtEnd()) {
-                int head = victimKeys.addGroup(new GroupKey(input.readByteArray()));
+                GroupKey group = new GroupKey(input.readByteArray());
+                victimKeys.addGroup(group);
                 if (input.readBool()) {
-                    victimKeys.writeValue(head, input.readByteArray(), ByteString.EMPTY);
+                    victimKeys.writeRow(group, input.readByteArray(), ByteString.EMPTY);
                 }
             }
         } catch (IOException e) {

@@ -1,18 +1,15 @@
 package io.kopra.storage.groupstore;
 
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of a memtable's skip lists. A node or a value is named by its offset in the buffer, and 0 is none.
+ * The layout of a memtable's skip lists.
  *
  * <pre>
  * node:  next[height - 1] ... next[0] | value, previous (4 bytes each), key length (2), key
- * value: older value, length (4 bytes each), bytes
+ * value: {@link ValueRef}, older value (4)
  * </pre>
- *
- * The buffer only grows, so a value's offset is also its version: a snapshot sees the values below its limit.
  */
 final class SkipList {
     static final int MAX_HEIGHT = 10;
@@ -25,9 +22,7 @@ final class SkipList {
     /** A head node has no value. The field holds the head of the list of deleted ranges instead. */
     static final int RANGES_FIELD = VALUE_FIELD;
 
-    static final int OLDER_VALUE_FIELD = 0;
-    static final int VALUE_LENGTH_FIELD = 4;
-    static final int VALUE_BYTES_FIELD = 8;
+    static final int OLDER_VALUE_FIELD = ValueRef.BYTES;
 
     /** The value length of a key that a range delete has removed. The list counts as not having the key. */
     static final int REMOVED = -2;
@@ -38,15 +33,13 @@ final class SkipList {
         return node - Integer.BYTES * (level + 1);
     }
 
-    /** Reads a link that the writer may be changing. */
-    static int readLink(ByteBuffer buffer, int field) {
-        int link = buffer.getInt(field);
-        VarHandle.acquireFence();
-        return link;
+    /** Returns 0 if the list has no deleted range. */
+    static int getRangesHead(ByteBuffer buffer, int head) {
+        return MemtableBuffer.readLink(buffer, head + RANGES_FIELD);
     }
 
     static int getNext(ByteBuffer buffer, int node) {
-        return readLink(buffer, getNextField(node, 0));
+        return MemtableBuffer.readLink(buffer, getNextField(node, 0));
     }
 
     static int getKeyBytes(ByteBuffer buffer, int node) {
@@ -61,21 +54,27 @@ final class SkipList {
         return Keys.copyBytes(buffer, node + KEY_FIELD, getKeyBytes(buffer, node));
     }
 
-    static int getValueBytes(ByteBuffer buffer, int value) {
-        return buffer.getInt(value + VALUE_LENGTH_FIELD);
+    static int compareNodes(ByteBuffer buffer, int left, int right) {
+        return Keys.compareKeys(
+                buffer,
+                left + KEY_FIELD,
+                getKeyBytes(buffer, left),
+                buffer,
+                right + KEY_FIELD,
+                getKeyBytes(buffer, right));
     }
 
-    static byte[] copyValue(ByteBuffer buffer, int value) {
-        return Keys.copyBytes(buffer, value + VALUE_BYTES_FIELD, getValueBytes(buffer, value));
+    static void writeKey(ByteBuffer buffer, int node, byte[] key) {
+        buffer.putShort(node + KEY_LENGTH_FIELD, (short) key.length).put(node + KEY_FIELD, key);
     }
 
     /** Returns the newest value or tombstone of {@code node} below {@code limit}, or 0. */
     static int findVisibleValue(ByteBuffer buffer, int node, int limit) {
-        int value = readLink(buffer, node + VALUE_FIELD);
+        int value = MemtableBuffer.readLink(buffer, node + VALUE_FIELD);
         while (value >= limit) {
             value = buffer.getInt(value + OLDER_VALUE_FIELD);
         }
-        return value == 0 || getValueBytes(buffer, value) == REMOVED ? 0 : value;
+        return value == 0 || ValueRef.getValueBytes(buffer, value) == REMOVED ? 0 : value;
     }
 
     /**
@@ -87,10 +86,10 @@ final class SkipList {
         int node = head;
         int higherNode = 0;
         for (int level = MAX_HEIGHT - 1; level >= 0; level--) {
-            int next = readLink(buffer, getNextField(node, level));
+            int next = MemtableBuffer.readLink(buffer, getNextField(node, level));
             while (next != 0 && next != higherNode && compareKey(buffer, next, key) < 0) {
                 node = next;
-                next = readLink(buffer, getNextField(node, level));
+                next = MemtableBuffer.readLink(buffer, getNextField(node, level));
             }
             higherNode = next;
             if (predecessors != null) {

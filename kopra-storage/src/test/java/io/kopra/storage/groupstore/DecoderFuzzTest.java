@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,7 @@ class DecoderFuzzTest {
                 effects.build().toByteArray(),
                 InvariantViolationError.class,
                 input -> new MemtableWriter(createMemtable())
-                        .applyWrite(new StoreWrite.ApplyEffects(key, ByteString.copyFrom(input))));
+                        .applyWrites(List.of(new StoreWrite.ApplyEffects(key, ByteString.copyFrom(input)))));
     }
 
     private void fuzzDecoder(byte[] validInput, Class<? extends Throwable> failureType, Consumer<byte[]> decoder) {

@@ -12,8 +12,8 @@ import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.StoredEntries;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.function.Consumer;
@@ -112,10 +112,11 @@ public final class Learner {
             return;
         }
         ByteString groupKey = replica.getGroupKey();
+        StoredEntries storedEntries = replica.getStoredEntries();
         int maxBytes = getTargetBytes(learn);
         replica.addPin();
         runtime.queryStore(
-                snapshot -> ReplicaCodec.loadEntries(snapshot, groupKey, firstPosition, lastStoredPosition, maxBytes),
+                snapshot -> storedEntries.loadEntries(snapshot, groupKey, firstPosition, lastStoredPosition, maxBytes),
                 entries -> {
                     replica.removePin();
                     finishLearn(replica, site, learn.addAllEntries(entries), onComplete);

@@ -80,6 +80,7 @@ public final class Replica {
     long storedStart;
     long storedEnd;
     long storedValidEnd;
+    StoredEntries storedEntries = StoredEntries.NO_RUNS;
     int storedWorkKinds;
 
     // Maintained by ReplicaCache.
@@ -241,6 +242,11 @@ public final class Replica {
     /** Returns the lowest position whose entry is on the heap; older retained entries are in the store. */
     public long getFirstHeapPosition() {
         return lastPosition + 1 - (heapEntries == null ? 0 : heapEntries.size());
+    }
+
+    /** Locates the retained entries below {@link #getFirstHeapPosition}, in a snapshot that is taken now. */
+    public StoredEntries getStoredEntries() {
+        return storedEntries;
     }
 
     public Entry getEntry(long position) {

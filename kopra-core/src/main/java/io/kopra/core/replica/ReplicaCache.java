@@ -2,6 +2,8 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.Placement;
@@ -349,7 +351,8 @@ public final class ReplicaCache {
         if (addedKinds != 0) {
             batches.runAfterWrite(() -> indexedKinds |= addedKinds);
         }
-        ReplicaCodec.storeReplica(replica, cacheHeader(replica), batches.getOpenWrites());
+        ReplicaCodec.storeLog(replica, batches.getOpenWrites());
+        batches.addWrite(new StoreWrite.Put(Table.HEADERS, replica.getGroupKey(), cacheHeader(replica)));
         if (replica.heapEntries != null) {
             long storedCommitPosition = replica.commitPosition;
             batches.runAfterWrite(() -> replica.dropHeapEntries(storedCommitPosition));

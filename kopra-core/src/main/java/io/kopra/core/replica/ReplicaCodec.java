@@ -5,12 +5,10 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.Ballots;
-import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Moves replicas between the heap and the store. */
@@ -27,8 +25,8 @@ public final class ReplicaCodec {
         Replica replica =
                 decodeReplica(StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader), groupId, shard, site);
         if (replica.hasTail()) {
-            replica.heapEntries =
-                    loadEntries(snapshot, groupKey, replica.commitPosition + 1, replica.lastPosition, Long.MAX_VALUE);
+            replica.heapEntries = replica.storedEntries.loadEntries(
+                    snapshot, groupKey, replica.commitPosition + 1, replica.lastPosition, Long.MAX_VALUE);
             replica.finishChange();
         }
         return replica;
@@ -47,40 +45,24 @@ public final class ReplicaCodec {
         replica.hasRows = !header.getLacksRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
+        replica.storedEntries = StoredEntries.fromHeader(header);
         replica.finishChange();
         recordStored(replica);
         return replica;
     }
 
-    /** Reads the stored entries in a range of positions, stopping after the one that reaches {@code maxBytes}. */
-    public static List<Entry> loadEntries(
-            StoreSnapshot snapshot, ByteString groupKey, long firstPosition, long lastPosition, long maxBytes) {
-        List<Entry> entries = new ArrayList<>();
-        long byteCount = 0;
-        for (long position = firstPosition; position <= lastPosition && byteCount < maxBytes; position++) {
-            ByteString encoded = snapshot.getValue(Table.ENTRIES, StoreKeys.createEntryKey(groupKey, position));
-            if (encoded == null) {
-                throw new InvariantViolationError("Retained entry is missing from the store: groupId=%s, position=%d"
-                        .formatted(StoreKeys.parseGroupId(groupKey), position));
-            }
-            entries.add(StoredMessages.parseMessage(Entry.parser(), encoded));
-            byteCount += encoded.size();
-        }
-        return entries;
+    /** Reads a group's header, which is the default one if the store lacks the group. Blocks. */
+    public static GroupHeader loadHeader(StoreSnapshot snapshot, ByteString groupKey) {
+        ByteString encodedHeader = snapshot.getValue(Table.HEADERS, groupKey);
+        return encodedHeader == null
+                ? GroupHeader.getDefaultInstance()
+                : StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader);
     }
 
-    /** Appends the writes that bring the stored header, entries and work index up to date. */
-    static void storeReplica(Replica replica, ByteString header, List<StoreWrite> writes) {
+    /** Appends the writes that bring the stored entries and work index up to date. The same batch must store the header. */
+    static void storeLog(Replica replica, List<StoreWrite> writes) {
         ByteString groupKey = replica.getGroupKey();
-        writes.add(new StoreWrite.Put(Table.HEADERS, groupKey, header));
-        deleteEntries(groupKey, replica.storedStart, Math.min(replica.stablePosition, replica.storedEnd), writes);
-        deleteEntries(groupKey, replica.lastPosition, replica.storedEnd, writes);
-        long firstUnstored = Math.max(replica.stablePosition, replica.storedValidEnd) + 1;
-        for (long position = firstUnstored; position <= replica.lastPosition; position++) {
-            ByteString entryKey = StoreKeys.createEntryKey(groupKey, position);
-            writes.add(new StoreWrite.Put(
-                    Table.ENTRIES, entryKey, replica.getEntry(position).toByteString()));
-        }
+        storeEntries(replica, writes);
         int workKinds = replica.getWorkKinds();
         if (workKinds != replica.storedWorkKinds) {
             for (WorkKind kind : WorkKind.values()) {
@@ -95,10 +77,24 @@ public final class ReplicaCodec {
         recordStored(replica);
     }
 
-    private static void deleteEntries(
-            ByteString groupKey, long afterPosition, long lastPosition, List<StoreWrite> writes) {
+    private static void storeEntries(Replica replica, List<StoreWrite> writes) {
+        long keptEnd = Math.max(replica.stablePosition, replica.storedValidEnd);
+        deleteEntries(replica, replica.storedStart, Math.min(replica.stablePosition, replica.storedEnd), writes);
+        deleteEntries(replica, keptEnd, replica.storedEnd, writes);
+        StoredEntries stored = replica.storedEntries.retainRuns(replica.stablePosition, keptEnd);
+        if (keptEnd < replica.lastPosition) {
+            List<Entry> entries = replica.copyEntriesFrom(keptEnd + 1);
+            stored = stored.appendRun(keptEnd + 1, entries, replica.lastSequence);
+            for (int index = 0; index < entries.size(); index++) {
+                writes.add(stored.createPut(replica.getGroupKey(), keptEnd + 1 + index, entries.get(index)));
+            }
+        }
+        replica.storedEntries = stored;
+    }
+
+    private static void deleteEntries(Replica replica, long afterPosition, long lastPosition, List<StoreWrite> writes) {
         for (long position = afterPosition + 1; position <= lastPosition; position++) {
-            writes.add(new StoreWrite.Delete(Table.ENTRIES, StoreKeys.createEntryKey(groupKey, position)));
+            writes.add(replica.storedEntries.createDelete(replica.getGroupKey(), position));
         }
     }
 
@@ -118,6 +114,7 @@ public final class ReplicaCodec {
         if (replica.mark != null) {
             header.setMark(replica.mark);
         }
+        replica.storedEntries.addToHeader(header);
         return header.build();
     }
 

@@ -12,6 +12,7 @@ public final class ReplicaImage {
     private final GroupHeader header;
     private final long firstHeapPosition;
     private final List<Entry> heapEntries;
+    private final StoredEntries storedEntries;
     private final RowOverlay overlay;
 
     public ReplicaImage(Replica replica) {
@@ -19,6 +20,7 @@ public final class ReplicaImage {
         header = ReplicaCodec.createHeader(replica, replica.lastSequence);
         firstHeapPosition = replica.getFirstHeapPosition();
         heapEntries = replica.copyEntriesFrom(firstHeapPosition);
+        storedEntries = replica.storedEntries;
         overlay = new RowOverlay(replica.copyUnwrittenEffects());
     }
 
@@ -30,8 +32,7 @@ public final class ReplicaImage {
     public Entry readEntry(StoreSnapshot snapshot, long position) {
         return position >= firstHeapPosition
                 ? heapEntries.get((int) (position - firstHeapPosition))
-                : ReplicaCodec.loadEntries(snapshot, groupKey, position, position, Long.MAX_VALUE)
-                        .getFirst();
+                : storedEntries.loadEntry(snapshot, groupKey, position);
     }
 
     /** Returns the rows at the commit position. The caller closes {@code snapshot}, and not the view. */

@@ -84,6 +84,17 @@ public final class StoreKeys {
         return groupKey.concat(encodeLong(position));
     }
 
+    /** Returns the key in ROWS of an entry in the shard log, which has the key of a group with an empty id. */
+    public static ByteString createShardLogKey(ByteString groupKey, long sequence, long position) {
+        ByteBuffer key = ByteBuffer.allocate(groupKey.size() + 2 * Long.BYTES);
+        key.put(groupKey.byteAt(0))
+                .put(groupKey.byteAt(1))
+                .position(GROUP_ID_OFFSET)
+                .putLong(sequence);
+        groupKey.substring(GROUP_ID_OFFSET).copyTo(key);
+        return wrapKey(key.putLong(position));
+    }
+
     public static ByteString createChangeListKey(ChangeListKind kind, int memberId, long sequence) {
         return wrapKey(
                 ByteBuffer.allocate(13).put(kind.getTag()).putInt(memberId).putLong(sequence));
@@ -100,7 +111,11 @@ public final class StoreKeys {
     }
 
     public static String parseWorkGroupId(ByteString workKey) {
-        return parseGroupId(workKey.substring(2));
+        return parseGroupId(parseWorkGroupKey(workKey));
+    }
+
+    public static ByteString parseWorkGroupKey(ByteString workKey) {
+        return workKey.substring(2);
     }
 
     /** Returns the lowest key that is higher than {@code key}. */

@@ -83,7 +83,11 @@ public final class SimulatedStore implements OrderedStore {
     private @Nullable GroupStore store;
 
     private Instant now = Instant.EPOCH;
-    private boolean isFlushRequested;
+    private long appliedSequence;
+
+    /** The applied sequence at the last request for a flush. That takes two checkpoints if a memtable was frozen. */
+    private long requestedSequence;
+
     private int openSnapshotCount;
 
     /** {@code beforeDiskOperation} runs before each change to the files, and may kill the process by throwing. */
@@ -107,6 +111,7 @@ public final class SimulatedStore implements OrderedStore {
                 .applyWrites(
                         Stream.concat(injectedWrites.stream(), writes.stream()).toList(), progress);
         injectedWrites.clear();
+        appliedSequence = progress.appliedSequence();
     }
 
     @Override
@@ -116,7 +121,7 @@ public final class SimulatedStore implements OrderedStore {
 
     @Override
     public boolean requestFlush() {
-        isFlushRequested = true;
+        requestedSequence = appliedSequence;
         return getStore().requestFlush();
     }
 
@@ -149,6 +154,7 @@ public final class SimulatedStore implements OrderedStore {
                         false,
                         firstKeyCollector);
             }
+            writtenGroupKeys.add(StoreKeys.createGroupKey(shard, "")); // The shard log.
             for (ByteString groupKey : writtenGroupKeys) {
                 if (StoreKeys.parseShard(groupKey) == shard) {
                     snapshot.scanRows(
@@ -178,8 +184,7 @@ public final class SimulatedStore implements OrderedStore {
     /** Does the work of the checkpoint thread. Checkpoints become durable only on request, so that a crash loses many. */
     void runMaintenance() throws IOException {
         now = now.plus(CLOCK_STEP);
-        index.setStalled(!isFlushRequested);
-        isFlushRequested = false;
+        index.setStalled(readFlushedProgress().appliedSequence() >= requestedSequence);
         getStore().runMaintenance(false);
     }
 

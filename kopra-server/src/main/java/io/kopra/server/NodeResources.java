@@ -29,7 +29,7 @@ final class NodeResources implements Closeable {
     private final NodeMonitor monitor = new NodeMonitor();
     private final ProcessUsage usage = new ProcessUsage();
     private final @Nullable NodeTls tls;
-    private final Map<String, Procedure> procedures;
+    private final Procedures procedures;
     private final DataDirectory dataDirectory;
     private final IoThreads ioThreads;
     private final RequestMetrics requestMetrics;
@@ -48,8 +48,11 @@ final class NodeResources implements Closeable {
                 registry = metrics.getRegistry();
             }
             requestMetrics = new RequestMetrics(registry);
-            procedures = Procedures.loadSupervisedProcedures(
-                    config.procedureJars(), config.protocol().timing().procedureTimeout(), registry);
+            procedures = closer.register(new Procedures(
+                    config.procedureJars(),
+                    config.protocol().timing().procedureTimeout(),
+                    dataDirectory.getPath().resolve("procedures"),
+                    registry));
             ioThreads = new IoThreads(config.network().ioThreadCount());
             closer.register(ioThreads::close);
         } catch (IOException | RuntimeException e) {
@@ -72,7 +75,7 @@ final class NodeResources implements Closeable {
     }
 
     Map<String, Procedure> getProcedures() {
-        return procedures;
+        return procedures.getProceduresByName();
     }
 
     DataDirectory getDataDirectory() {

@@ -98,6 +98,7 @@ public final class FailureDetector {
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)
                 .addAllProcedureNames(topology.getProcedureNames())
+                .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
                 .setTimedWriteCount(runtime.events().getCount(EventCounts.Event.TIMED_WRITES))
                 .setLateWriteCount(runtime.events().getCount(EventCounts.Event.LATE_WRITES))

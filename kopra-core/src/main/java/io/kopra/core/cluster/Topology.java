@@ -22,6 +22,7 @@ public final class Topology {
     private final List<String> procedureNames;
     private final Map<Integer, Member> membersById = new HashMap<>();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
+    private List<String> quarantinedProcedureNames = List.of();
     private ShardMap shardMap;
     private boolean isDiskVerified = true;
 
@@ -94,6 +95,15 @@ public final class Topology {
     /** Returns the sorted names of the procedures that this node has installed. */
     public List<String> getProcedureNames() {
         return procedureNames;
+    }
+
+    /** Returns the procedures that this node asks its peers to run only in child processes. */
+    public List<String> getQuarantinedProcedureNames() {
+        return quarantinedProcedureNames;
+    }
+
+    public void setQuarantinedProcedureNames(List<String> names) {
+        quarantinedProcedureNames = names;
     }
 
     public ShardMap getShardMap() {

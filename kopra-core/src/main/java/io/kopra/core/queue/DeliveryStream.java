@@ -114,6 +114,7 @@ final class DeliveryStream {
                 .setSequence(payload.sequence())
                 .setMessage(payload.message().getMessage())
                 .setAuthority(payload.message().getAuthority())
+                .setIsBroadcast(payload.isBroadcast())
                 .setIsRedelivery(isInherited || !OutboxKeys.isBefore(attemptedSequence, payload.sequence()))
                 .setHasTimedOut(timeoutCount >= MAX_HANDLER_TIMEOUTS
                         && payload.sequence().equals(timedOutSequence));

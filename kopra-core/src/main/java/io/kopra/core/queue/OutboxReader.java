@@ -36,7 +36,7 @@ final class OutboxReader {
     record Listing(List<Envelope> envelopes, MessageSequence endSequence) {}
 
     /** A message without its receivers. */
-    record Payload(MessageSequence sequence, OutboxMessage message, int sizeBytes) {}
+    record Payload(MessageSequence sequence, OutboxMessage message, int sizeBytes, boolean isBroadcast) {}
 
     record PayloadRequest(String receiverGroupId, MessageSequence start, MessageSequence end, int maxCount) {}
 
@@ -108,9 +108,10 @@ final class OutboxReader {
                     .formatted(sequence.getPosition(), sequence.getIndex()));
         }
         OutboxMessage.Builder message = StoredMessages.parseMessage(OutboxMessage.parser(), value).toBuilder();
+        boolean isBroadcast = message.getMessage().getReceiverGroupIdsCount() > 1;
         message.getMessageBuilder().clearReceiverGroupIds();
         OutboxMessage payload = message.build();
-        return new Payload(sequence, payload, payload.getSerializedSize() + DELIVERY_OVERHEAD_BYTES);
+        return new Payload(sequence, payload, payload.getSerializedSize() + DELIVERY_OVERHEAD_BYTES, isBroadcast);
     }
 
     private static Scan createScan(ByteString excludedStart, ByteString includedEnd, int limit) {

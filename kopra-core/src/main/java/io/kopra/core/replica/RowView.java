@@ -22,6 +22,7 @@ public final class RowView implements RowReader, AutoCloseable {
     private final ByteString groupKey;
     private final RowOverlay overlay;
     private final RowReader storedRows = new StoredRows((_, _) -> true);
+    private boolean isClosed;
 
     public RowView(StoreSnapshot snapshot, ByteString groupKey, RowOverlay overlay) {
         this.snapshot = snapshot;
@@ -72,9 +73,13 @@ public final class RowView implements RowReader, AutoCloseable {
         return checksum.getValue();
     }
 
+    /** May be called again, but not concurrently. */
     @Override
     public void close() {
-        snapshot.close();
+        if (!isClosed) {
+            isClosed = true;
+            snapshot.close();
+        }
     }
 
     private final class StoredRows implements RowReader {

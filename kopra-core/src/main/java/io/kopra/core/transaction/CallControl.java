@@ -5,14 +5,20 @@ import org.jspecify.annotations.Nullable;
 /** What the leader tells a {@link ControlledProcedure} about one call. Thread-safe. */
 public final class CallControl {
     private final boolean isSuspected;
+    private final Runnable snapshotReleaser;
     private volatile boolean isCancelled;
     private volatile @Nullable Runnable cancellationHandler;
 
     public CallControl(boolean isSuspected) {
-        this.isSuspected = isSuspected;
+        this(isSuspected, () -> {});
     }
 
-    /** Returns whether an earlier attempt of the call may have killed a node, or nearly did. */
+    public CallControl(boolean isSuspected, Runnable snapshotReleaser) {
+        this.isSuspected = isSuspected;
+        this.snapshotReleaser = snapshotReleaser;
+    }
+
+    /** Returns whether the call is likely to kill the node, or could thereby stop a majority. */
     public boolean isSuspected() {
         return isSuspected;
     }
@@ -24,6 +30,14 @@ public final class CallControl {
     /** {@code handler} runs on the event loop. The caller must check {@link #isCancelled} afterwards. */
     public void setCancellationHandler(Runnable handler) {
         cancellationHandler = handler;
+    }
+
+    /**
+     * Releases the store snapshot of a cancelled call, which may never return. The caller ensures that no read is in
+     * progress or follows, and that the call does not end meanwhile.
+     */
+    public void releaseSnapshot() {
+        snapshotReleaser.run();
     }
 
     /** Says that the result of the call will be discarded. */

@@ -14,6 +14,9 @@ public interface ControlledProcedure extends Procedure {
      */
     ByteString executeCall(Transaction transaction, ByteString argument, CallControl control);
 
+    /** Returns whether the procedure has lately harmed this node, so that its peers must suspect every call of it. */
+    boolean isQuarantined();
+
     @Override
     default ByteString execute(Transaction transaction, ByteString argument) {
         return executeCall(transaction, argument, new CallControl(false));

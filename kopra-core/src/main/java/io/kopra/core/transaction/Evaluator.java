@@ -17,6 +17,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +44,20 @@ public final class Evaluator {
 
     private final TransactionRecords transactionRecords;
     private final ActionExecutor actionExecutor;
+    private final List<Procedure> procedures;
 
     public Evaluator(NodeSettings.Timing timing, Map<String, Procedure> procedures) {
         this.transactionRecords = new TransactionRecords(timing.deduplicationWindow());
         this.actionExecutor = new ActionExecutor(procedures);
+        this.procedures = List.copyOf(procedures.values());
+    }
+
+    public List<String> listQuarantinedProcedureNames() {
+        return procedures.stream()
+                .filter(procedure -> procedure instanceof ControlledProcedure controlled && controlled.isQuarantined())
+                .map(Procedure::getName)
+                .sorted()
+                .toList();
     }
 
     /**

@@ -123,9 +123,9 @@ final class EvaluationJob {
 
     private Result evaluateCall(Input input, EvaluationContext context) {
         try {
-            return attemptCall(input, context, new CallControl(input.isSuspected()));
+            return attemptCall(input, context, new CallControl(input.isSuspected(), rows::close));
         } catch (IsolationRequiredException _) {
-            return attemptCall(input, context, new CallControl(true));
+            return attemptCall(input, context, new CallControl(true, rows::close));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
@@ -18,7 +19,12 @@ import io.kopra.core.proto.IsolatedFailure;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +32,11 @@ import org.jspecify.annotations.Nullable;
  * repeated alone in a second one, and fails only if it also ends a process that has run nothing else. Thread-safe.
  */
 final class IsolatedRunner {
+    /** Each may need a new process, so a call behind more of them would be abandoned before its turn. */
+    private static final int MAX_EXCLUSIVE_WAITERS = 8;
+
+    private static final int MAX_FATAL_CALL_HASHES = 10_000;
+
     /** The throwable of a procedure in a child process. */
     private static final class ChildException extends RuntimeException {
         private static final long serialVersionUID = 1L;
@@ -50,6 +61,14 @@ final class IsolatedRunner {
 
     private final ChildProcess.Settings settings;
     private final ReentrantLock exclusiveLock = new ReentrantLock(true);
+
+    /** The names and arguments that have ended a process. They stay out of the shared one, so other calls keep running. */
+    private final Set<Integer> fatalCallHashes = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .maximumSize(MAX_FATAL_CALL_HASHES)
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .<Integer, Boolean>build()
+            .asMap());
+
     private @Nullable ChildProcess sharedProcess;
     private @Nullable ChildProcess exclusiveProcess;
 
@@ -57,15 +76,23 @@ final class IsolatedRunner {
         this.settings = settings;
     }
 
-    ByteString runProcedure(String name, Transaction transaction, ByteString argument) {
+    /** {@code onFatalCall} gets the reason if the call fails because it ends its process. */
+    ByteString runProcedure(String name, Transaction transaction, ByteString argument, Consumer<String> onFatalCall) {
         IsolatedCall call = IsolatedCall.newBuilder()
                 .setCall(ProcedureCall.newBuilder().setName(name).setArgument(argument))
                 .setGroupId(transaction.getGroupId())
                 .setPosition(transaction.getPosition())
                 .build();
+        int callHash = Objects.hash(name, argument);
         try {
-            ByteString result = tryRunCall(getSharedProcess(), call, transaction);
-            return result != null ? result : runCallAlone(call, transaction);
+            ByteString result =
+                    fatalCallHashes.contains(callHash) ? null : tryRunCall(getSharedProcess(), call, transaction);
+            return result != null
+                    ? result
+                    : runCallAlone(call, transaction, reason -> {
+                        fatalCallHashes.add(callHash);
+                        onFatalCall.accept(reason);
+                    });
         } catch (IOException | InterruptedException e) {
             throw new ProcedureAbortedException(
                     ErrorCode.OVERLOADED, "Cannot run procedure '%s' in a child process: %s".formatted(name, e));
@@ -79,8 +106,11 @@ final class IsolatedRunner {
         return sharedProcess;
     }
 
-    private ByteString runCallAlone(IsolatedCall call, Transaction transaction)
+    private ByteString runCallAlone(IsolatedCall call, Transaction transaction, Consumer<String> onFatalCall)
             throws IOException, InterruptedException {
+        if (exclusiveLock.getQueueLength() >= MAX_EXCLUSIVE_WAITERS) {
+            throw new IOException(MAX_EXCLUSIVE_WAITERS + " calls already wait to run alone");
+        }
         exclusiveLock.lockInterruptibly();
         try {
             ByteString result = exclusiveProcess == null ? null : tryRunCall(exclusiveProcess, call, transaction);
@@ -93,6 +123,7 @@ final class IsolatedRunner {
             if (result != null) {
                 return result;
             }
+            onFatalCall.accept("A call ended its child process with status " + process.getExitStatus());
             throw process.hasExhaustedHeap()
                     ? new KopraException(
                             ErrorCode.LIMIT_EXCEEDED,

@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -57,6 +58,12 @@ final class ProcedureMetrics {
 
     void registerRunningCalls(Supplier<Number> callCount) {
         Gauge.builder("kopra.procedure.running.calls", callCount).tags(tags).register(registry);
+    }
+
+    void registerQuarantine(BooleanSupplier isQuarantined) {
+        Gauge.builder("kopra.procedure.quarantined", () -> isQuarantined.getAsBoolean() ? 1 : 0)
+                .tags(tags)
+                .register(registry);
     }
 
     void recordIsolatedCall() {

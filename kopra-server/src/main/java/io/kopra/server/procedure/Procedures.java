@@ -2,6 +2,7 @@ package io.kopra.server.procedure;
 
 import io.kopra.api.Procedure;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Path;
@@ -14,25 +15,45 @@ import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.jar.JarFile;
 
-/** Loads the procedures on the class path and in the configured jars. */
-public final class Procedures {
-    private Procedures() {}
+/** The procedures on the class path and in the configured jars, each with its limits and metrics. */
+public final class Procedures implements Closeable {
+    private final Map<String, SupervisedProcedure> proceduresByName = new TreeMap<>();
 
-    /** Returns the procedures by name, each with its limits and metrics. */
-    public static Map<String, Procedure> loadSupervisedProcedures(
-            List<Path> jars, Duration timeout, MeterRegistry registry) throws IOException {
-        MemoryLimits limits = MemoryLimits.computeForHeap(Runtime.getRuntime().maxMemory());
-        return loadSupervisedProcedures(jars, timeout, registry, limits);
+    /** {@code stateDirectory} keeps the quarantines across restarts. */
+    public Procedures(List<Path> jars, Duration timeout, Path stateDirectory, MeterRegistry registry)
+            throws IOException {
+        this(
+                jars,
+                timeout,
+                stateDirectory,
+                registry,
+                MemoryLimits.computeForHeap(Runtime.getRuntime().maxMemory()));
     }
 
-    static Map<String, Procedure> loadSupervisedProcedures(
-            List<Path> jars, Duration timeout, MeterRegistry registry, MemoryLimits limits) throws IOException {
+    Procedures(List<Path> jars, Duration timeout, Path stateDirectory, MeterRegistry registry, MemoryLimits limits)
+            throws IOException {
         IsolatedRunner isolatedRunner =
                 new IsolatedRunner(new ChildProcess.Settings(jars, timeout, limits.getChildHeapMib()));
-        Map<String, Procedure> procedures = loadProcedures(jars);
-        procedures.replaceAll((name, procedure) ->
-                new SupervisedProcedure(procedure, limits, isolatedRunner, new ProcedureMetrics(name, registry)));
-        return Map.copyOf(procedures);
+        loadProcedures(jars)
+                .forEach((name, procedure) -> proceduresByName.put(
+                        name,
+                        new SupervisedProcedure(
+                                procedure,
+                                limits,
+                                isolatedRunner,
+                                new ProcedureMetrics(name, registry),
+                                stateDirectory)));
+    }
+
+    public Map<String, Procedure> getProceduresByName() {
+        return Map.copyOf(proceduresByName);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (SupervisedProcedure procedure : proceduresByName.values()) {
+            procedure.close();
+        }
     }
 
     /** Returns the procedures by name. Their class loader stays open for the life of the process. */

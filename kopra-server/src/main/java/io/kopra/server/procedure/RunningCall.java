@@ -30,6 +30,9 @@ final class RunningCall implements Transaction {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final long INTERRUPT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
+    /** A call that outlasts this many interrupts is in code with no checkpoint, and may hold its thread for good. */
+    private static final int MAX_IGNORED_INTERRUPTS = 8;
+
     /** A call that allocates less does not count toward {@link MemoryLimits}. */
     private static final long UNCOUNTED_BYTES = 512 << 10;
 
@@ -62,7 +65,7 @@ final class RunningCall implements Transaction {
     private @Nullable RuntimeException restartCause;
 
     // Guarded by this.
-    private boolean isReadingRows;
+    private int runningReadCount;
     private boolean isFinished;
 
     /** The caller must call {@link #finishCall} on the same thread. */
@@ -76,10 +79,13 @@ final class RunningCall implements Transaction {
         return CURRENT_CALL.get();
     }
 
-    void startCall() {
+    /** {@code onUnstoppable} runs on another thread if the call ignores its cancellation. */
+    void startCall(Runnable onUnstoppable) {
         CURRENT_CALL.set(this);
-        control.setCancellationHandler(
-                () -> Thread.ofPlatform().name("kopra-canceller").daemon().start(this::interruptUntilFinished));
+        control.setCancellationHandler(() -> Thread.ofPlatform()
+                .name("kopra-canceller")
+                .daemon()
+                .start(() -> interruptUntilFinished(onUnstoppable)));
         checkNotStopped();
     }
 
@@ -141,15 +147,23 @@ final class RunningCall implements Transaction {
                 .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
     }
 
-    private void interruptUntilFinished() {
+    private void interruptUntilFinished(Runnable onUnstoppable) {
+        int interruptCount = 0;
         while (true) {
             boolean isInitializingClass = isInitializingClass();
             synchronized (this) {
                 if (isFinished) {
                     return;
                 }
-                if (!isReadingRows && !isInitializingClass) {
-                    thread.interrupt();
+                if (runningReadCount == 0) {
+                    // A snapshot keeps deleted rows on disk.
+                    control.releaseSnapshot();
+                    if (!isInitializingClass) {
+                        thread.interrupt();
+                        if (interruptCount++ == MAX_IGNORED_INTERRUPTS) {
+                            onUnstoppable.run();
+                        }
+                    }
                 }
             }
             LockSupport.parkNanos(INTERRUPT_INTERVAL_NANOS);
@@ -158,7 +172,7 @@ final class RunningCall implements Transaction {
 
     /** An interrupt would close the file channel that the store is reading, also one that the procedure has caused. */
     private <T extends @Nullable Object> T readRows(Supplier<T> read) {
-        setReadingRows(true);
+        addRunningReads(1);
         boolean _ = Thread.interrupted();
         try {
             checkNotStopped();
@@ -167,12 +181,12 @@ final class RunningCall implements Transaction {
             restartCause = e;
             throw e;
         } finally {
-            setReadingRows(false);
+            addRunningReads(-1);
         }
     }
 
-    private synchronized void setReadingRows(boolean isReadingRows) {
-        this.isReadingRows = isReadingRows;
+    private synchronized void addRunningReads(int readCount) {
+        runningReadCount += readCount;
     }
 
     private Transaction getOpenTransaction() {

@@ -7,10 +7,15 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
 import io.kopra.core.transaction.ProcedureAbortedException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the calls of one procedure, each in the node's process or in a child process, and records their outcomes. */
-final class SupervisedProcedure implements ControlledProcedure {
+final class SupervisedProcedure implements ControlledProcedure, Closeable {
     /** Keeps one procedure from occupying every worker. A call that ignores interrupts can hold its worker for good. */
     static final int MAX_CONCURRENT_CALLS = 128;
 
@@ -20,22 +25,42 @@ final class SupervisedProcedure implements ControlledProcedure {
     private final ProcedureMetrics metrics;
     private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALLS);
 
-    /** The node's own procedures never exit, and the limits on arguments and reads bound their memory. */
-    private final boolean isBuiltIn;
+    /** Null for the node's own procedures: they never exit, and the limits on arguments and reads bound their memory. */
+    private final @Nullable Quarantine quarantine;
 
     SupervisedProcedure(
-            Procedure delegate, MemoryLimits memoryLimits, IsolatedRunner isolatedRunner, ProcedureMetrics metrics) {
+            Procedure delegate,
+            MemoryLimits memoryLimits,
+            IsolatedRunner isolatedRunner,
+            ProcedureMetrics metrics,
+            Path stateDirectory) {
         this.delegate = delegate;
         this.memoryLimits = memoryLimits;
         this.isolatedRunner = isolatedRunner;
         this.metrics = metrics;
-        isBuiltIn = !(delegate.getClass().getClassLoader() instanceof InstrumentingClassLoader);
+        quarantine = delegate.getClass().getClassLoader() instanceof InstrumentingClassLoader
+                ? new Quarantine(delegate.getName(), stateDirectory, InstantSource.system())
+                : null;
+        metrics.registerQuarantine(this::isQuarantined);
         metrics.registerRunningCalls(() -> MAX_CONCURRENT_CALLS - callPermits.availablePermits());
     }
 
     @Override
     public String getName() {
         return delegate.getName();
+    }
+
+    @Override
+    public boolean isQuarantined() {
+        return quarantine != null && quarantine.isActive();
+    }
+
+    /** A call that is still running may be what is stopping the node. */
+    @Override
+    public void close() throws IOException {
+        if (quarantine != null && callPermits.availablePermits() == MAX_CONCURRENT_CALLS) {
+            quarantine.recordCleanStop();
+        }
     }
 
     @Override
@@ -59,15 +84,22 @@ final class SupervisedProcedure implements ControlledProcedure {
         }
         RunningCall call = new RunningCall(transaction, control, memoryLimits);
         try {
-            call.startCall();
-            if ((control.isSuspected() && !isBuiltIn) || argument.size() > memoryLimits.getMaxArgumentBytes()) {
+            call.startCall(() -> recordFault("A cancelled call did not end"));
+            if ((quarantine != null && (!quarantine.admitCall() || control.isSuspected()))
+                    || argument.size() > memoryLimits.getMaxArgumentBytes()) {
                 metrics.recordIsolatedCall();
-                return isolatedRunner.runProcedure(getName(), call, argument);
+                return isolatedRunner.runProcedure(getName(), call, argument, this::recordFault);
             }
             return delegate.execute(call, argument);
         } finally {
             callPermits.release();
             call.finishCall();
+        }
+    }
+
+    private void recordFault(String reason) {
+        if (quarantine != null) {
+            quarantine.recordFault(reason);
         }
     }
 }

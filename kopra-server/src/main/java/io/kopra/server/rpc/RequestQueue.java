@@ -199,6 +199,9 @@ public final class RequestQueue {
         }
 
         private void addCall(Call.Builder call, long heapBytes, int expansionBytes) {
+            if (call.getRequestOrBuilder().getReadOrBuilder().getCreatesPin()) {
+                call.setCertificateId(connection.getCredential().getCertificateId());
+            }
             calls.add(call.setExpansionBytes(expansionBytes)
                     .setClockEvidence(clockEvidence)
                     .setConnectionId(connection.getId())

@@ -1,5 +1,6 @@
 package io.kopra.server.security;
 
+import com.google.common.hash.Hashing;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
@@ -15,16 +16,19 @@ import org.jspecify.annotations.Nullable;
 /** What the certificate at the other end of a connection allows, and until when. */
 public final class Credential {
     /** For a node without TLS, where every caller has every permission. */
-    public static final Credential INSECURE = new Credential(Identity.NODE, Long.MAX_VALUE, null);
+    public static final Credential INSECURE = new Credential(Identity.NODE, 0, Long.MAX_VALUE, null);
 
     /** Exactly one of the two is null. */
     private final @Nullable Identity identity;
 
     private final @Nullable String invalidReason;
+    private final long certificateId;
     private final long expiryMillis;
 
-    private Credential(@Nullable Identity identity, long expiryMillis, @Nullable String invalidReason) {
+    private Credential(
+            @Nullable Identity identity, long certificateId, long expiryMillis, @Nullable String invalidReason) {
         this.identity = identity;
+        this.certificateId = certificateId;
         this.expiryMillis = expiryMillis;
         this.invalidReason = invalidReason;
     }
@@ -35,16 +39,22 @@ public final class Credential {
             X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
             return new Credential(
                     Identity.readFromCertificate(certificate),
+                    Hashing.sha256().hashBytes(certificate.getSignature()).asLong(),
                     certificate.getNotAfter().toInstant().toEpochMilli(),
                     null);
         } catch (SSLPeerUnverifiedException | CertificateParsingException | IllegalArgumentException e) {
-            return new Credential(null, 0, String.valueOf(e.getMessage()));
+            return new Credential(null, 0, 0, String.valueOf(e.getMessage()));
         }
     }
 
     /** Requires that {@link #checkRole} has succeeded. */
     public Identity getIdentity() {
         return Objects.requireNonNull(identity);
+    }
+
+    /** Returns a number that is the same for each connection with this certificate, or 0 if there is none. */
+    public long getCertificateId() {
+        return certificateId;
     }
 
     public long getExpiryMillis() {

@@ -89,6 +89,11 @@ public final class MisbehavingProcedure implements Procedure {
                                 .scanRows(KeyRanges.ALL_KEYS, Integer.MAX_VALUE)
                                 .size());
             case "sleep" -> Thread.sleep(Long.MAX_VALUE);
+            case "await-monitor" -> {
+                synchronized (Transaction.class) {
+                    transaction.getValue(Key.fromText("absent"));
+                }
+            }
             case "spin" -> {
                 while (true) {
                     Thread.onSpinWait();

@@ -1,6 +1,7 @@
 package io.kopra.server.procedure;
 
 import static io.kopra.server.Fixtures.TIMEOUT;
+import static io.kopra.server.Fixtures.waitUntil;
 import static io.kopra.server.procedure.MisbehavingProcedure.COUNT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,7 +28,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,14 +41,20 @@ class SupervisedProcedureTest {
     private static final MemoryLimits LIMITS = MemoryLimits.computeForHeap(64 << 20);
     private static final long OWN_PID = ProcessHandle.current().pid();
 
-    private static ControlledProcedure procedure;
+    @TempDir
+    private Path directory;
+
+    private Procedures procedures;
+    private ControlledProcedure procedure;
 
     private final CountDownLatch firstRead = new CountDownLatch(1);
+    private final AtomicInteger readCount = new AtomicInteger();
 
     /** Starts with a count of 41. */
     private final BufferedTransaction transaction = new BufferedTransaction("g", 1, new RowReader() {
         @Override
         public ByteString getValue(ByteString key) {
+            readCount.incrementAndGet();
             firstRead.countDown();
             return Counters.encodeCounter(41);
         }
@@ -58,12 +67,11 @@ class SupervisedProcedureTest {
         }
     });
 
-    @BeforeAll
-    static void loadProcedure(@TempDir Path directory) throws IOException {
+    @BeforeEach
+    void loadProcedure() throws IOException {
         List<Path> jars = List.of(MisbehavingProcedure.writeJar(directory));
-        procedure = (ControlledProcedure)
-                Procedures.loadSupervisedProcedures(jars, Duration.ofMillis(500), REGISTRY, LIMITS)
-                        .get(MisbehavingProcedure.NAME);
+        procedures = new Procedures(jars, Duration.ofMillis(500), directory.resolve("state"), REGISTRY, LIMITS);
+        procedure = (ControlledProcedure) procedures.getProceduresByName().get(MisbehavingProcedure.NAME);
     }
 
     @Test
@@ -119,6 +127,47 @@ class SupervisedProcedureTest {
         control.cancelCall();
 
         assertThat(call).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(ProcedureAbortedException.class);
+    }
+
+    @Test
+    void quarantinesAProcedureThatEndsItsProcessAlsoAfterACleanRestart() throws IOException {
+        assertThatThrownBy(() -> executeCall("allocate-in-library", true)).isInstanceOf(KopraException.class);
+        assertThat(procedure.isQuarantined()).isTrue();
+
+        procedures.close();
+        loadProcedure();
+
+        assertThat(procedure.isQuarantined()).isTrue();
+        assertThat(executeCall("", false)).isNotEqualTo(OWN_PID);
+    }
+
+    @Test
+    void isolatesCallsAfterACrashButNotAfterACleanStop() throws IOException {
+        loadProcedure();
+        assertThat(executeCall("", false)).isNotEqualTo(OWN_PID);
+        assertThat(procedure.isQuarantined()).isFalse();
+
+        procedures.close();
+        loadProcedure();
+        assertThat(executeCall("", false)).isEqualTo(OWN_PID);
+    }
+
+    @Test
+    void releasesTheSnapshotOfACallThatNeverReturnsAndQuarantinesItsProcedure() throws InterruptedException {
+        AtomicBoolean isReleased = new AtomicBoolean();
+        CallControl control = new CallControl(false, () -> isReleased.set(true));
+        CompletableFuture<?> call;
+        synchronized (Transaction.class) {
+            call = startCall("await-monitor", control);
+            control.cancelCall();
+
+            waitUntil("the snapshot is released", isReleased::get);
+            waitUntil("the procedure is quarantined", procedure::isQuarantined);
+            assertThat(call).isNotDone();
+        }
+
+        assertThat(call).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(ProcedureAbortedException.class);
+        assertThat(readCount).hasValue(1);
     }
 
     @ParameterizedTest

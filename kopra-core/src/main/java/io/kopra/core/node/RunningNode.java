@@ -126,6 +126,10 @@ final class RunningNode implements Membership.Host {
                 runtime, topology, messenger, batches, nodeRecord, peerRecords, membership::handleRestart);
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
+        runtime.timers()
+                .scheduleRepeating(
+                        runtime.intervals().getTickNanos(),
+                        () -> topology.setQuarantinedProcedureNames(evaluator.listQuarantinedProcedureNames()));
         if (nodeRecord.hasResyncBaseline()) {
             // This node votes before it has a new proof. The disk that the old one attests lacks those votes.
             runtime.environment().diskProof().eraseProof();

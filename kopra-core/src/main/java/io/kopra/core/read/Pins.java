@@ -1,5 +1,7 @@
 package io.kopra.core.read;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Call;
@@ -11,7 +13,6 @@ import io.kopra.core.replica.RowView;
 import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,14 @@ final class Pins {
 
     /** A connection gets a pin only while it leaves this many free for each that it has, so it holds 1,024 at most. */
     private static final int FREE_PINS_PER_OWNED_PIN = 3;
+
+    /** A certificate leaves one pin free for each so many that it has, so it holds 3,072 at most. */
+    private static final int CERTIFICATE_PINS_PER_FREE_PIN = 3;
+
+    /** Several processes may share a certificate, so the first pins of each connection may take it to 3,584. */
+    private static final int CERTIFICATE_PINS_PER_FREE_FIRST_PIN = 7;
+
+    private static final int FIRST_PIN_COUNT = 4;
 
     /** The time that a client has to continue on a new connection, unless other clients need the pin's slot. */
     private static final long RECONNECT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
@@ -43,14 +52,16 @@ final class Pins {
         private final ByteString groupKey;
         private final List<ByteString> unwrittenEffects;
         private final long id;
+        private final long certificateId;
         private long expiryNanos;
         /** The connection that used the pin last, or 0 if that one is closed or the node itself did. */
         private long connectionId;
         /** The reads in progress, plus one while the pin is in the table. */
         private int referenceCount = 1;
 
-        private Pin(long id, Replica replica, long position, StoreSnapshot snapshot) {
+        private Pin(long id, long certificateId, Replica replica, long position, StoreSnapshot snapshot) {
             this.id = id;
+            this.certificateId = certificateId;
             this.snapshot = snapshot;
             groupId = replica.getGroupId();
             this.position = position;
@@ -74,7 +85,8 @@ final class Pins {
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final Map<Long, Pin> pins = new LinkedHashMap<>();
-    private final Map<Long, Integer> pinCountsByConnection = new HashMap<>();
+    private final Multiset<Long> pinCountsByConnection = HashMultiset.create();
+    private final Multiset<Long> pinCountsByCertificate = HashMultiset.create();
     private final LinkedHashSet<Long> disconnectedPinIds = new LinkedHashSet<>();
 
     private final long maxEffectsBytes;
@@ -93,18 +105,28 @@ final class Pins {
     }
 
     /**
-     * Returns whether the connection may pin the replica, and releases pins of closed connections as needed for that. A
+     * Returns whether the client of {@code call} may pin the replica, and releases pins of closed connections as needed for that. A
      * replica's effects reach the store within milliseconds, so a read that they fail succeeds when it is repeated.
      */
-    boolean tryMakeRoom(Replica replica, long connectionId) {
-        int maxPinCount = MAX_PINS - FREE_PINS_PER_OWNED_PIN * pinCountsByConnection.getOrDefault(connectionId, 0);
-        while (pins.size() >= maxPinCount && !disconnectedPinIds.isEmpty()) {
+    boolean tryMakeRoom(Replica replica, Call call) {
+        while (!hasFreeSlot(call) && !disconnectedPinIds.isEmpty()) {
             releasePin(disconnectedPinIds.getFirst());
         }
         long addedBytes = countBytes(replica.copyUnwrittenEffects());
         // One large transaction must not use up the room for the groups that always have small unwritten effects.
         long maxBytes = addedBytes <= SMALL_EFFECTS_BYTES ? maxEffectsBytes : maxEffectsBytes / 2;
-        return pins.size() < maxPinCount && (addedBytes == 0 || effectsBytes + addedBytes <= maxBytes);
+        return hasFreeSlot(call) && (addedBytes == 0 || effectsBytes + addedBytes <= maxBytes);
+    }
+
+    private boolean hasFreeSlot(Call call) {
+        int connectionPinCount = pinCountsByConnection.count(call.getConnectionId());
+        int pinsPerFreePin = connectionPinCount < FIRST_PIN_COUNT
+                ? CERTIFICATE_PINS_PER_FREE_FIRST_PIN
+                : CERTIFICATE_PINS_PER_FREE_PIN;
+        return MAX_PINS - pins.size()
+                > Math.max(
+                        FREE_PINS_PER_OWNED_PIN * connectionPinCount,
+                        pinCountsByCertificate.count(call.getCertificateId()) / pinsPerFreePin);
     }
 
     private static long countBytes(List<ByteString> effects) {
@@ -112,14 +134,16 @@ final class Pins {
     }
 
     /** Pins the replica's commit position, and returns the pin's id. */
-    long createPin(Replica replica, long connectionId) {
+    long createPin(Replica replica, Call call) {
         long pinId = runtime.environment().random().nextLong(1, 1L << 50) << SITE_BITS | localVoter.getSite();
         Pin pin = new Pin(
                 pinId,
+                call.getCertificateId(),
                 replica,
                 localVoter.getClientPosition(replica),
                 runtime.environment().storage().acquireSnapshot());
-        assignPin(pin, connectionId, IDLE_TIMEOUT_NANOS);
+        assignPin(pin, call.getConnectionId(), IDLE_TIMEOUT_NANOS);
+        pinCountsByCertificate.add(pin.certificateId);
         pins.put(pinId, pin);
         effectsBytes += countBytes(pin.unwrittenEffects);
         return pinId;
@@ -142,9 +166,9 @@ final class Pins {
     }
 
     private void assignPin(Pin pin, long connectionId, long timeoutNanos) {
-        pinCountsByConnection.computeIfPresent(pin.connectionId, (_, count) -> count == 1 ? null : count - 1);
+        pinCountsByConnection.remove(pin.connectionId);
         if (connectionId != 0) {
-            pinCountsByConnection.merge(connectionId, 1, Integer::sum);
+            pinCountsByConnection.add(connectionId);
         }
         disconnectedPinIds.remove(pin.id);
         pin.connectionId = connectionId;
@@ -164,6 +188,7 @@ final class Pins {
         Pin pin = pins.remove(pinId);
         if (pin != null) {
             assignPin(pin, 0, 0);
+            pinCountsByCertificate.remove(pin.certificateId);
             effectsBytes -= countBytes(pin.unwrittenEffects);
             pin.releaseReference();
         }

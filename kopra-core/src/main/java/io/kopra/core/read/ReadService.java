@@ -14,6 +14,7 @@ import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.LeaderChoice;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
@@ -140,7 +141,7 @@ public final class ReadService {
                 .setPosition(localVoter.getClientPosition(replica));
         if (replica.hasRows()
                 && !read.getCreatesPin()
-                && checkRead(read, call.getCall().getConnectionId(), replica) == null
+                && checkRead(read, call.getCall(), replica) == null
                 && CachedRows.tryAddResults(runtime.environment().storage(), replica, read, response)) {
             call.sendResponse(response.build());
         } else {
@@ -160,15 +161,14 @@ public final class ReadService {
         }
         ReadRequest read = call.getRequest().getRead();
         long position = localVoter.getClientPosition(replica);
-        long connectionId = call.getCall().getConnectionId();
         Response.Builder response = Response.newBuilder().setPosition(position);
-        RequestError error = checkRead(read, connectionId, replica);
+        RequestError error = checkRead(read, call.getCall(), replica);
         if (error != null) {
             call.sendResponse(response.setError(error).build());
             return false;
         }
         if (read.getCreatesPin()) {
-            response.setPinId(pins.createPin(replica, connectionId));
+            response.setPinId(pins.createPin(replica, call.getCall()));
         }
         if (read.getQueriesCount() == 0) {
             call.sendResponse(response.build());
@@ -178,7 +178,7 @@ public final class ReadService {
         return true;
     }
 
-    private @Nullable RequestError checkRead(ReadRequest read, long connectionId, Replica replica) {
+    private @Nullable RequestError checkRead(ReadRequest read, Call call, Replica replica) {
         long position = localVoter.getClientPosition(replica);
         if (read.getConsistency() == Consistency.EXACT && position != read.getPosition()) {
             return KopraException.createError(
@@ -191,10 +191,10 @@ public final class ReadService {
                     "Position %s is beyond the group's latest, %d"
                             .formatted(Long.toUnsignedString(read.getPosition()), position));
         }
-        if (read.getCreatesPin() && !pins.tryMakeRoom(replica, connectionId)) {
+        if (read.getCreatesPin() && !pins.tryMakeRoom(replica, call)) {
             return KopraException.createError(
                     ErrorCode.OVERLOADED,
-                    "The node holds too many read-only transactions, in total or for this connection");
+                    "The node holds too many read-only transactions, in total or for this connection or certificate");
         }
         return GroupExport.checkCutEpoch(read, topology.getShardMap());
     }

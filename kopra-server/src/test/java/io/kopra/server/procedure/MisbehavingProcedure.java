@@ -90,7 +90,7 @@ public final class MisbehavingProcedure implements Procedure {
                                 .size());
             case "sleep" -> Thread.sleep(Long.MAX_VALUE);
             case "await-monitor" -> {
-                synchronized (Transaction.class) {
+                synchronized (System.getProperties()) {
                     transaction.getValue(Key.fromText("absent"));
                 }
             }

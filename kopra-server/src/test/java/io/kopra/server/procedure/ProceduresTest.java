@@ -82,7 +82,8 @@ public class ProceduresTest {
                 blockingEcho,
                 MemoryLimits.computeForHeap(1 << 30),
                 new IsolatedRunner(new ChildProcess.Settings(List.of(), Duration.ZERO, 0)),
-                new ProcedureMetrics("echo", new SimpleMeterRegistry()));
+                new ProcedureMetrics("echo", new SimpleMeterRegistry()),
+                Path.of("unused"));
         Transaction transaction = new BufferedTransaction("g", 0, null);
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int index = 0; index < SupervisedProcedure.MAX_CONCURRENT_CALLS; index++) {

@@ -23,8 +23,10 @@ import io.kopra.core.transaction.ProcedureAbortedException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -153,12 +155,17 @@ class SupervisedProcedureTest {
     }
 
     @Test
-    void releasesTheSnapshotOfACallThatNeverReturnsAndQuarantinesItsProcedure() throws InterruptedException {
+    void releasesTheSnapshotOfACallThatNeverReturnsAndQuarantinesItsProcedure() throws Exception {
         AtomicBoolean isReleased = new AtomicBoolean();
         CallControl control = new CallControl(false, () -> isReleased.set(true));
         CompletableFuture<?> call;
-        synchronized (Transaction.class) {
+        synchronized (System.getProperties()) {
             call = startCall("await-monitor", control);
+            waitUntil(
+                    "the call waits for the monitor",
+                    () -> Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                            .anyMatch(thread -> thread.getLockOwnerId()
+                                    == Thread.currentThread().threadId()));
             control.cancelCall();
 
             waitUntil("the snapshot is released", isReleased::get);

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadLimitScenarioTest {
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
     private long lastRequestId = 1 << 20;
+    private long certificateId = 1;
 
     @Test
     void readOfAnotherGroupOvertakesABacklog() {
@@ -50,6 +51,24 @@ class ReadLimitScenarioTest {
         closeConnection(site, 2);
 
         assertThat(createPins(site, 3, 1_100)).hasSize(1_024);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, E})
+    void certificateHoldsOnlyItsShareOfPinsWithAnyNumberOfConnections(int site) {
+        int pinCount = IntStream.rangeClosed(1, 30)
+                .map(connectionId -> createPins(site, connectionId, 200).size())
+                .sum();
+        assertThat(createPins(site, 31, 10)).hasSize(4);
+        pinCount += 4
+                + IntStream.rangeClosed(32, 200)
+                        .map(connectionId -> createPins(site, connectionId, 5).size())
+                        .sum();
+        assertThat(pinCount).isEqualTo(3_584);
+
+        certificateId++;
+
+        assertThat(createPins(site, 201, 200)).hasSize(128);
     }
 
     @Test
@@ -91,6 +110,7 @@ class ReadLimitScenarioTest {
                             .setRequestId(++lastRequestId)
                             .setRead(read))
                     .setConnectionId(connectionId)
+                    .setCertificateId(certificateId)
                     .build();
             assertThat(script.getMachine(site).submitCall(call, responses::add)).isTrue();
         }

@@ -17,9 +17,14 @@ public final class PageBuilder {
 
     /** Returns the most rows that a page of {@code scan} has. */
     public static int computeRowLimit(Scan scan) {
-        return scan.getLimit() == 0
+        return computeRowLimit(scan.getLimit());
+    }
+
+    /** Returns the most rows that a page has if {@link Scan#getLimit} is {@code limit}. */
+    public static int computeRowLimit(int limit) {
+        return limit == 0
                 ? Limits.DEFAULT_PAGE_ROWS
-                : (int) Math.min(Integer.toUnsignedLong(scan.getLimit()), Limits.MAX_PAGE_ROWS);
+                : (int) Math.min(Integer.toUnsignedLong(limit), Limits.MAX_PAGE_ROWS);
     }
 
     /** Always adds the row. Returns whether the page has capacity for another; after false, call {@link #build}. */

@@ -28,6 +28,10 @@ public final class VoterSet {
         firstStandbyShards = new int[peers.length];
     }
 
+    public Shard getRecord() {
+        return record;
+    }
+
     public long getEpoch() {
         return record.getEpoch();
     }

@@ -1,6 +1,9 @@
 package io.kopra.core.environment;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings memory into the processor's caches. Java has no prefetch instruction, but the misses of loads overlap as long as
@@ -8,6 +11,11 @@ import java.nio.ByteBuffer;
  */
 public final class CacheLines {
     public static final int LINE_BYTES = 64;
+
+    /** The first element of a large {@code long[]} that starts a line, because the array's header of 16 bytes starts one. */
+    public static final int FIRST_ALIGNED_LONG = 6;
+
+    private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Object[].class);
 
     /** Nearly never written, so that threads do not share a modified line. */
     private static long improbableValue = Long.MIN_VALUE + 1;
@@ -22,6 +30,11 @@ public final class CacheLines {
             sum += buffer.get(lineOffset);
         }
         retainLoad(sum);
+    }
+
+    /** Loads a reference, but not the object that it refers to. */
+    public static void loadElement(@Nullable Object[] array, int index) {
+        Object _ = ELEMENT.getOpaque(array, index);
     }
 
     /** Keeps the compiler from removing the loads that {@code value} was computed from. */

@@ -1,6 +1,7 @@
 package io.kopra.core.model;
 
 import io.kopra.api.Positions;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.GroupStateOrBuilder;
 
@@ -14,7 +15,11 @@ public final class ClientPositions {
 
     /** Returns the part of the offset that all groups of {@code shard} share. */
     public static long computeShardOffset(ShardMap shardMap, int shard) {
-        return shardMap.getPositionOffset() + shardMap.getShards(shard).getRecoveryCount() * Positions.MIN_JUMP;
+        return computeShardOffset(shardMap, shardMap.getShards(shard));
+    }
+
+    public static long computeShardOffset(ShardMap shardMap, Shard shard) {
+        return shardMap.getPositionOffset() + shard.getRecoveryCount() * Positions.MIN_JUMP;
     }
 
     /** Returns the offset of a group in {@code state}. */

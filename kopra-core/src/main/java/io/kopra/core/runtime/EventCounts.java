@@ -24,6 +24,10 @@ public final class EventCounts {
         TURNS,
         LOCAL_READS,
         FOLLOWER_LOCAL_READS,
+        /** Local reads that needed no pending call. */
+        IMMEDIATE_READS,
+        /** Immediate reads of a group that had no replica on the heap. */
+        IDLE_GROUP_READS,
         QUORUM_READS,
         LISTED_CHANGES,
         MARKED_GROUPS,

@@ -17,17 +17,20 @@ public final class Authorities {
                 .build();
     }
 
+    public static boolean hasAccess(Authority authority, String groupId) {
+        return groupId.startsWith(authority.getGroupPrefix())
+                && (authority.getIsPrivileged() || !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX));
+    }
+
     /** Throws {@code PERMISSION_DENIED} unless {@code authority} may use the group. */
     public static void checkAccess(Authority authority, String groupId) {
-        if (!groupId.startsWith(authority.getGroupPrefix())) {
+        if (!hasAccess(authority, groupId)) {
             throw new KopraException(
                     ErrorCode.PERMISSION_DENIED,
-                    "Group '%s' is outside the caller's prefix '%s'".formatted(groupId, authority.getGroupPrefix()));
-        }
-        if (!authority.getIsPrivileged() && groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
-            throw new KopraException(
-                    ErrorCode.PERMISSION_DENIED,
-                    "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX));
+                    groupId.startsWith(authority.getGroupPrefix())
+                            ? "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX)
+                            : "Group '%s' is outside the caller's prefix '%s'"
+                                    .formatted(groupId, authority.getGroupPrefix()));
         }
     }
 

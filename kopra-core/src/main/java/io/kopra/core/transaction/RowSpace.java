@@ -47,7 +47,15 @@ public enum RowSpace {
 
     /** Returns the space that holds the user rows of a group in {@code state}. */
     public static RowSpace getUserSpace(GroupState state) {
-        return state.getUsesAlternateRows() ? USER_ALTERNATE : USER;
+        return getUserSpace(state.getUsesAlternateRows());
+    }
+
+    public static RowSpace getUserSpace(boolean usesAlternateRows) {
+        return usesAlternateRows ? USER_ALTERNATE : USER;
+    }
+
+    public byte getPrefixByte() {
+        return prefixByte;
     }
 
     /** Returns the space in which a restore stages its rows. */

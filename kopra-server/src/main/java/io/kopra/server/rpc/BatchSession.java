@@ -1,5 +1,7 @@
 package io.kopra.server.rpc;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Executes the request batches of one stream, and answers with one batch for each iteration of the event loop. An empty
  * batch is a liveness probe, which the event loop answers. Called on the socket's thread.
  */
-final class BatchSession {
+final class BatchSession implements ResponseSink.Receiver {
     /** A response batch ends with the response that reaches this size. */
     static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -31,8 +33,9 @@ final class BatchSession {
     private long unansweredCount;
     private boolean isProbePending;
 
-    /** Belongs to the event loop. */
+    // These two belong to the event loop.
     private List<Response> iterationResponses = new ArrayList<>();
+    private List<ByteString> encodedIterationResponses = new ArrayList<>();
 
     /** {@code sender} runs on the socket's thread. */
     BatchSession(
@@ -46,7 +49,7 @@ final class BatchSession {
         this.shardMap = shardMap;
         this.connection = connection;
         this.sender = sender;
-        sink = new ResponseSink(reactor, connection, this::collectResponse);
+        sink = new ResponseSink(reactor, connection, this);
     }
 
     /** {@code arrivalNanos} is the {@link System#nanoTime} at which the batch was read from the socket. */
@@ -68,7 +71,7 @@ final class BatchSession {
         }
         submission.flush();
         if (!refusals.isEmpty()) {
-            sendResponses(refusals);
+            sendResponses(refusals, List.of());
         }
     }
 
@@ -94,17 +97,30 @@ final class BatchSession {
                                 .formatted(ownClusterId));
     }
 
-    private void collectResponse(Response response) {
-        if (iterationResponses.isEmpty()) {
+    @Override
+    public void acceptResponse(Response response) {
+        scheduleFlush();
+        iterationResponses.add(response);
+    }
+
+    @Override
+    public void acceptEncodedResponse(ByteString response) {
+        scheduleFlush();
+        encodedIterationResponses.add(response);
+    }
+
+    private void scheduleFlush() {
+        if (iterationResponses.isEmpty() && encodedIterationResponses.isEmpty()) {
             reactor.runAfterIteration(this::flushResponses);
         }
-        iterationResponses.add(response);
     }
 
     private void flushResponses() {
         List<Response> responses = iterationResponses;
         iterationResponses = new ArrayList<>();
-        connection.runOnSocketThread(() -> sendResponses(responses));
+        List<ByteString> encodedResponses = encodedIterationResponses;
+        encodedIterationResponses = new ArrayList<>();
+        connection.runOnSocketThread(() -> sendResponses(responses, encodedResponses));
     }
 
     private void answerProbe() {
@@ -114,25 +130,36 @@ final class BatchSession {
         isProbePending = true;
         Runnable sendAnswer = () -> {
             isProbePending = false;
-            sendResponses(List.of());
+            sendResponses(List.of(), List.of());
         };
         reactor.dispatchEvent(
                 Priority.CONTROL, () -> reactor.runAfterIteration(() -> connection.runOnSocketThread(sendAnswer)));
     }
 
     /** Sends at least one batch. */
-    private void sendResponses(List<Response> responses) {
+    private void sendResponses(List<Response> responses, List<ByteString> encodedResponses) {
         int index = 0;
+        int totalCount = responses.size() + encodedResponses.size();
         do {
             ResponseBatch.Builder batch =
                     ResponseBatch.newBuilder().setShardMapVersion(shardMap.get().getVersion());
-            for (int batchBytes = 0; index < responses.size() && batchBytes < MAX_BATCH_BYTES; index++) {
-                Response response = responses.get(index);
-                batch.addResponses(response);
-                batchBytes += response.getSerializedSize();
+            // On the wire, an unknown field with the number of a known one is that field.
+            UnknownFieldSet.Field.Builder encodedField = UnknownFieldSet.Field.newBuilder();
+            for (int batchBytes = 0; index < totalCount && batchBytes < MAX_BATCH_BYTES; index++) {
+                if (index < encodedResponses.size()) {
+                    encodedField.addLengthDelimited(encodedResponses.get(index));
+                    batchBytes += encodedResponses.get(index).size();
+                } else {
+                    Response response = responses.get(index - encodedResponses.size());
+                    batch.addResponses(response);
+                    batchBytes += response.getSerializedSize();
+                }
+                unansweredCount--;
             }
-            unansweredCount -= batch.getResponsesCount();
-            sender.accept(batch.build());
-        } while (index < responses.size());
+            sender.accept(batch.setUnknownFields(UnknownFieldSet.newBuilder()
+                            .addField(ResponseBatch.RESPONSES_FIELD_NUMBER, encodedField.build())
+                            .build())
+                    .build());
+        } while (index < totalCount);
     }
 }

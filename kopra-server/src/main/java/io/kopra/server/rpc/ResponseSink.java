@@ -1,10 +1,11 @@
 package io.kopra.server.rpc;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.server.reactor.Reactor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +19,20 @@ final class ResponseSink {
     /** A response up to this size counts only from the flush on, which saves a task. */
     private static final int UNCOUNTED_RESPONSE_BYTES = 8 << 10;
 
+    interface Receiver {
+        void acceptResponse(Response response);
+
+        default void acceptEncodedResponse(ByteString response) {
+            acceptResponse(StoredMessages.parseMessage(Response.parser(), response));
+        }
+    }
+
     private final Reactor reactor;
     private final ClientConnection connection;
-    private volatile @Nullable Consumer<Response> receiver;
+    private volatile @Nullable Receiver receiver;
 
     /** {@code receiver} runs on the event loop, and counts what it sends in that iteration's flush. */
-    ResponseSink(Reactor reactor, ClientConnection connection, Consumer<Response> receiver) {
+    ResponseSink(Reactor reactor, ClientConnection connection, Receiver receiver) {
         this.reactor = reactor;
         this.connection = connection;
         this.receiver = receiver;
@@ -40,26 +49,51 @@ final class ResponseSink {
 
     /** Passes {@code response} on, or an error if it is large and there is no room. */
     void acceptResponse(Response response) {
-        Consumer<Response> openReceiver = receiver;
+        Receiver openReceiver = receiver;
         if (openReceiver == null) {
             return;
         }
-        int byteCount = response.getSerializedSize();
-        if (byteCount > SMALL_RESPONSE_BYTES && !response.hasError() && !connection.hasRoomFor(byteCount)) {
+        if (response.hasError() || hasRoomFor(response.getSerializedSize())) {
+            openReceiver.acceptResponse(response);
+            countLargeResponse(response.getSerializedSize());
+        } else {
             // Only a commit has a result, and it has taken effect. A resend returns the result again.
             ErrorCode code = response.getResult().isEmpty() ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN;
-            openReceiver.accept(Response.newBuilder()
-                    .setRequestId(response.getRequestId())
-                    .setPinId(response.getPinId())
-                    .setError(KopraException.createError(
-                            code, "The response was dropped because the client has not read the previous ones"))
-                    .build());
+            openReceiver.acceptResponse(createDropResponse(response.getRequestId(), response.getPinId(), code));
+        }
+    }
+
+    /** Like {@link #acceptResponse}, for the encoded response of a successful read with no pin. */
+    void acceptEncodedRead(long requestId, ByteString response) {
+        Receiver openReceiver = receiver;
+        if (openReceiver == null) {
             return;
         }
-        openReceiver.accept(response);
+        if (hasRoomFor(response.size())) {
+            openReceiver.acceptEncodedResponse(response);
+            countLargeResponse(response.size());
+        } else {
+            openReceiver.acceptResponse(createDropResponse(requestId, 0, ErrorCode.OVERLOADED));
+        }
+    }
+
+    private boolean hasRoomFor(int byteCount) {
+        return byteCount <= SMALL_RESPONSE_BYTES || connection.hasRoomFor(byteCount);
+    }
+
+    private void countLargeResponse(int byteCount) {
         if (byteCount > UNCOUNTED_RESPONSE_BYTES) {
             connection.addUnsentBytes(byteCount);
             reactor.runAfterIteration(() -> connection.runOnSocketThread(() -> connection.addUnsentBytes(-byteCount)));
         }
+    }
+
+    private static Response createDropResponse(long requestId, long pinId, ErrorCode code) {
+        return Response.newBuilder()
+                .setRequestId(requestId)
+                .setPinId(pinId)
+                .setError(KopraException.createError(
+                        code, "The response was dropped because the client has not read the previous ones"))
+                .build();
     }
 }

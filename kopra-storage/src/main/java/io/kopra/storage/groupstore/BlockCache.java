@@ -25,9 +25,6 @@ final class BlockCache implements AutoCloseable {
     private static final int BYTES_PER_SLOT = 192;
     private static final int SLOTS_PER_BUCKET = 8;
 
-    /** Aligns the buckets with cache lines in a large array, whose elements start 16 bytes after one. */
-    private static final int FIRST_SLOT_INDEX = 6;
-
     /** Covers a root, or the slots and keys of a small page. */
     private static final int PREFETCHED_BYTES = 112;
 
@@ -71,7 +68,7 @@ final class BlockCache implements AutoCloseable {
 
     BlockCache(MemorySource memory, long capacityBytes) {
         this.bucketCount = Math.clamp(capacityBytes / BYTES_PER_SLOT / SLOTS_PER_BUCKET, 1, 1 << 24);
-        this.slots = new AtomicLongArray(FIRST_SLOT_INDEX + bucketCount * SLOTS_PER_BUCKET);
+        this.slots = new AtomicLongArray(CacheLines.FIRST_ALIGNED_LONG + bucketCount * SLOTS_PER_BUCKET);
         long entryBytes = capacityBytes - (long) Long.BYTES * slots.length();
         this.chunkBytes = Integer.highestOneBit((int) Math.min(MAX_CHUNK_BYTES, entryBytes / MIN_CHUNK_COUNT));
         this.chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
@@ -317,7 +314,8 @@ final class BlockCache implements AutoCloseable {
     }
 
     private int getFirstSlot(long hash) {
-        return FIRST_SLOT_INDEX + (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
+        return CacheLines.FIRST_ALIGNED_LONG
+                + (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
     }
 
     private static long getTag(long hash) {

@@ -32,9 +32,9 @@ public final class Placements {
     public static Placement decodeSites(int code) {
         int mask = (1 << CODE_FIELD_BITS) - 1;
         return Placement.newBuilder()
-                .setHomeSite(code >>> 4 * CODE_FIELD_BITS)
-                .setFullSites((code >>> 3 * CODE_FIELD_BITS) & mask)
-                .setReaderSites((code >>> 2 * CODE_FIELD_BITS) & mask)
+                .setHomeSite(code >>> (4 * CODE_FIELD_BITS))
+                .setFullSites((code >>> (3 * CODE_FIELD_BITS)) & mask)
+                .setReaderSites((code >>> (2 * CODE_FIELD_BITS)) & mask)
                 .setPromotedSites((code >>> CODE_FIELD_BITS) & mask)
                 .setSuccessorSites(code & mask)
                 .build();

@@ -106,8 +106,8 @@ final class NodeInstance {
             node = recoverNode(config);
             publishShardMap();
             checkAddress(config);
-            requests = new RequestQueue(
-                    reactor, node::submitCall, resources.getRequestMetrics(), () -> RequestQueue.MAX_QUEUED_NANOS);
+            requests =
+                    new RequestQueue(reactor, node, resources.getRequestMetrics(), () -> RequestQueue.MAX_QUEUED_NANOS);
             rpcServer = new RpcServer(
                     config.network().listenAddress(),
                     tls == null ? null : tls::getServerContext,

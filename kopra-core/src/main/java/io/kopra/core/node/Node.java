@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
@@ -26,6 +27,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.read.ConnectionPins;
+import io.kopra.core.read.SimpleRead;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Recovery;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * The protocol of one node. One thread, the event loop, calls every method; after each run of events it calls {@link
  * #finishIteration}.
  */
-public final class Node {
+public final class Node implements CallHandler {
 
     private final NodeRuntime runtime;
     private final Evaluator evaluator;
@@ -153,7 +155,7 @@ public final class Node {
         }
     }
 
-    /** Validates and executes {@code call}. Responds exactly once, with its request id, at most a tick after its timeout. */
+    @Override
     public void submitCall(Call call, Consumer<Response> onResponse) {
         Request request = call.getRequest();
         try {
@@ -168,6 +170,20 @@ public final class Node {
             return;
         }
         connectionPins.submitCall(call, onResponse);
+    }
+
+    @Override
+    public void prefetchCalls(List<Call> calls) {
+        if (running != null) {
+            running.getRoles().router.prefetchCalls(calls);
+        }
+    }
+
+    @Override
+    public List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> reads) {
+        return running == null
+                ? CallHandler.super.tryServeReads(caller, reads)
+                : running.getRoles().router.tryServeReads(caller, reads);
     }
 
     /** Releases what the calls with this {@link Call#getConnectionId} hold. Called after the last of them is submitted. */

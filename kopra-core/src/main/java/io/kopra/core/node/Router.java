@@ -1,5 +1,7 @@
 package io.kopra.core.node;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.core.catchup.Repairer;
@@ -10,6 +12,7 @@ import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.read.ReadService;
+import io.kopra.core.read.SimpleRead;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -21,6 +24,8 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.WritePipeline;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each admitted call to the part of this node, or to the other node, that serves it. */
 public final class Router {
@@ -61,6 +66,21 @@ public final class Router {
 
     public LoadSampler getLoadSampler() {
         return loadSampler;
+    }
+
+    /** See {@link CallHandler#tryServeReads}. */
+    List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> simpleReads) {
+        List<@Nullable ByteString> responses = reads.tryServeReads(caller, simpleReads);
+        for (int index = 0; index < responses.size(); index++) {
+            if (responses.get(index) != null) {
+                loadSampler.countRequest(simpleReads.get(index).getGroupId());
+            }
+        }
+        return responses;
+    }
+
+    void prefetchCalls(List<Call> calls) {
+        replicas.prefetchGroups(Lists.transform(calls, call -> call.getRequest().getGroupId()));
     }
 
     public void routeCall(PendingCall call) {

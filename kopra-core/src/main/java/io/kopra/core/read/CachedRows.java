@@ -1,95 +1,80 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.Limits;
 import io.kopra.api.PageBuilder;
-import io.kopra.api.RowReader;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Query;
-import io.kopra.api.proto.QueryResult;
-import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
-import io.kopra.api.proto.Scan;
 import io.kopra.core.environment.CacheMissException;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.transaction.QueryExecutor;
 import io.kopra.core.transaction.RowSpace;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The user rows of a replica, for a read on the event loop. It throws {@link CacheMissException} instead of waiting for
- * the disk or returning so much that other requests would wait.
- */
-final class CachedRows implements RowReader {
-    private static final int MAX_QUERIES = 16;
+/** Executes small reads on the event loop, if their rows are in the store's memory. */
+final class CachedRows {
+    static final int MAX_QUERIES = 16;
 
-    /** Each row counts with {@link Limits#ROW_OVERHEAD_BYTES} more. */
-    private static final int MAX_RESULT_BYTES = 64 << 10;
-
-    private final StoreSnapshot snapshot;
-    private final ByteString groupKey;
-    private final RowSpace space;
-    private long resultBytes;
-
-    private CachedRows(StoreSnapshot snapshot, Replica replica) {
-        this.snapshot = snapshot;
-        groupKey = replica.getGroupKey();
-        space = RowSpace.getUserSpace(replica.getState());
+    /** The user rows of a group, at the client position {@code position}. */
+    @SuppressWarnings("ArrayRecordComponent") // Sources are never compared.
+    record Source(byte[] groupKey, RowSpace space, long position) {
+        /** Returns null if a read of the replica's rows needs a worker. */
+        static @Nullable Source fromReplica(Replica replica, byte[] groupKey, long position) {
+            return replica.hasRows() && replica.countUnwrittenEffects() == 0
+                    ? new Source(groupKey, RowSpace.getUserSpace(replica.getState()), position)
+                    : null;
+        }
     }
 
-    /** Adds the results of {@code read} to {@code response}, or returns false if it needs a worker. */
-    static boolean tryAddResults(Storage storage, Replica replica, ReadRequest read, Response.Builder response) {
-        if (replica.countUnwrittenEffects() > 0 || read.getQueriesCount() > MAX_QUERIES) {
-            return false;
-        }
-        try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
-            CachedRows rows = new CachedRows(snapshot, replica);
-            for (int index = 0; index < read.getQueriesCount(); index++) {
-                response.addResults(rows.executeQuery(read.getQueries(index)));
+    private final ResponseEncoder encoder = new ResponseEncoder();
+
+    /** Like {@link #tryExecuteQueries}, for any read of {@code replica}, whose client position is {@code position}. */
+    @Nullable
+    ByteString tryExecuteRequest(Storage storage, Replica replica, long position, Request request) {
+        List<RowQuery> queries = new ArrayList<>(2);
+        for (Query query : request.getRead().getQueriesList()) {
+            RowQuery rowQuery = queries.size() < MAX_QUERIES ? RowQuery.fromQuery(query) : null;
+            if (rowQuery == null) {
+                return null;
             }
-            return true;
+            queries.add(rowQuery);
+        }
+        Source source = Source.fromReplica(replica, replica.getGroupKey().toByteArray(), position);
+        try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+            return source == null ? null : tryExecuteQueries(snapshot, source, request.getRequestId(), queries);
+        }
+    }
+
+    /** Returns the encoded {@link Response}, or null if the read needs a worker. */
+    @Nullable
+    ByteString tryExecuteQueries(StoreSnapshot snapshot, Source source, long requestId, List<RowQuery> queries) {
+        encoder.startResponse(requestId, source.position());
+        try (GroupRows rows = snapshot.openGroup(source.groupKey(), ReadMode.CACHE_ONLY)) {
+            for (int index = 0; index < queries.size(); index++) {
+                executeQuery(queries.get(index), source.space().getPrefixByte(), rows);
+            }
+            return encoder.copyResponse();
         } catch (CacheMissException _) {
-
-            return false;
+            return null;
         }
     }
 
-    private QueryResult executeQuery(Query query) {
-        if (query.hasGet()) {
-            return QueryExecutor.getRow(query.getGet(), this);
+    private void executeQuery(RowQuery query, byte prefixByte, GroupRows rows) {
+        if (query instanceof RowQuery.Get(byte[] key)) {
+            key[0] = prefixByte;
+            encoder.startResult(1);
+            rows.readValue(key, encoder);
+        } else if (query instanceof RowQuery.RangeScan(byte[] start, byte[] end, int limit, boolean isReverse)) {
+            start[0] = prefixByte;
+            end[0] = (byte) (end.length == 1 ? prefixByte + 1 : prefixByte);
+            encoder.startResult(PageBuilder.computeRowLimit(limit));
+            rows.scanRows(start, end, isReverse, encoder);
         }
-        if (query.hasScan()) {
-            return scanRows(query.getScan());
-        }
-        throw CacheMissException.INSTANCE;
-    }
-
-    @Override
-    public @Nullable ByteString getValue(ByteString key) {
-        ByteString value = snapshot.getRow(groupKey, space.encodeKey(key), ReadMode.CACHE_ONLY);
-        countRow(value == null ? 0 : value.size());
-        return value;
-    }
-
-    @Override
-    public QueryResult scanRows(Scan scan) {
-        KeyRange range = space.encodeRange(scan.getRange());
-        PageBuilder page = new PageBuilder(scan);
-        snapshot.scanRows(
-                groupKey, range.getStart(), range.getEnd(), scan.getIsReverse(), ReadMode.CACHE_ONLY, (key, value) -> {
-                    countRow(key.size() + value.size());
-                    return page.addRow(RowSpace.decodeKey(key), value);
-                });
-        return page.build();
-    }
-
-    private void countRow(int byteCount) {
-        resultBytes += Limits.ROW_OVERHEAD_BYTES + byteCount;
-        if (resultBytes > MAX_RESULT_BYTES) {
-            throw CacheMissException.INSTANCE;
-        }
+        encoder.finishResult();
     }
 }

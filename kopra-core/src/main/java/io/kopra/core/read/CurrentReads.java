@@ -9,6 +9,7 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Replicator;
+import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
@@ -16,6 +17,7 @@ import io.kopra.core.proto.PositionQuery;
 import io.kopra.core.proto.PositionReply;
 import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.IdleGroup;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -97,9 +99,33 @@ public final class CurrentReads {
     /** Returns whether the replica may take the barrier for {@code call} from its own log and mark. */
     public boolean canReadLocally(Replica replica, VoterSet voters, PendingCall call) {
         return replica.hasRows()
-                && runtime.settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
-                && leases.coversRequest(
-                        voters, replica.getPlacement(), call.getOrigin().clockEvidence());
+                && canReadLocally(
+                        replica.getPlacement(), voters, call.getOrigin().clockEvidence());
+    }
+
+    private boolean canReadLocally(Placement placement, VoterSet voters, ClockEvidence evidence) {
+        return runtime.settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
+                && leases.coversRequest(voters, placement, evidence);
+    }
+
+    /** Returns whether the replica is already current for a request with {@code evidence}. */
+    boolean isCurrent(Replica replica, VoterSet voters, ClockEvidence evidence) {
+        return replica.hasRows()
+                && canReadLocally(replica.getPlacement(), voters, evidence)
+                && ((replica.getMark() == null && !replica.hasTail())
+                        || getLocalBarrier(replica).getPosition() <= replica.getCommitPosition());
+    }
+
+    /** The replica of an idle group has rows, and no mark or tail. */
+    boolean isCurrent(IdleGroup group, VoterSet voters, ClockEvidence evidence) {
+        return canReadLocally(group.placement(), voters, evidence);
+    }
+
+    private Mark getLocalBarrier(Replica replica) {
+        // A leader's own uncommitted entries have not been acknowledged, so it need not wait for them.
+        return localVoter.isLeading(replica) && replica.getMark() == null
+                ? Ballots.createMark(replica.getAcceptedBallot(), replicator.getReadPosition(replica))
+                : replica.getHighestKnownAccept();
     }
 
     /** Returns whether grants that permitted a local read under {@code previous} also do under {@code current}. */
@@ -111,18 +137,12 @@ public final class CurrentReads {
 
     /** Runs {@code onCurrent} when the replica is current for {@code call}, which may be at once. */
     public void awaitCurrent(Replica replica, VoterSet voters, PendingCall call, Runnable onCurrent) {
-        Mark barrier = null;
-        if (canReadLocally(replica, voters, call)) {
-            // A leader's own uncommitted entries have not been acknowledged, so it need not wait for them.
-            barrier = localVoter.isLeading(replica) && replica.getMark() == null
-                    ? Ballots.createMark(replica.getAcceptedBallot(), replicator.getReadPosition(replica))
-                    : replica.getHighestKnownAccept();
-            if (barrier.getPosition() <= replica.getCommitPosition()) {
-                countLocalRead(replica);
-                onCurrent.run();
-                return;
-            }
+        if (isCurrent(replica, voters, call.getOrigin().clockEvidence())) {
+            countLocalRead(replica);
+            onCurrent.run();
+            return;
         }
+        Mark barrier = canReadLocally(replica, voters, call) ? getLocalBarrier(replica) : null;
         call.enterStage(CallStage.CONFIRMING_POSITION);
         Waiter waiter = new Waiter(call, onCurrent, runtime.getNowNanos());
         List<Waiter> waiters = waitersByGroup.findState(replica);
@@ -140,11 +160,26 @@ public final class CurrentReads {
         }
     }
 
-    private void countLocalRead(Replica replica) {
+    void countLocalRead(Replica replica) {
         runtime.countEvent(EventCounts.Event.LOCAL_READS);
         if (replica.getPromisedBallot().getSite() != localVoter.getSite()) {
             runtime.countEvent(EventCounts.Event.FOLLOWER_LOCAL_READS);
             replica.getActivity().hasServedRead = true;
+        }
+    }
+
+    void countLocalRead(String groupId, IdleGroup group) {
+        runtime.countEvent(EventCounts.Event.IDLE_GROUP_READS);
+        boolean isFollower = group.ballotSite() != localVoter.getSite();
+        // A reader that does not lead needs its replica, to tell the leader that it is still in use.
+        Replica replica = isFollower && SiteSets.contains(group.placement().getReaderSites(), localVoter.getSite())
+                ? replicas.findReplica(groupId)
+                : null;
+        if (replica != null) {
+            countLocalRead(replica);
+        } else {
+            runtime.countEvent(EventCounts.Event.LOCAL_READS);
+            runtime.events().countEvents(EventCounts.Event.FOLLOWER_LOCAL_READS, isFollower ? 1 : 0);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.read;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
@@ -13,6 +14,7 @@ import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Mark;
@@ -24,6 +26,7 @@ import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.GroupExport;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a read from the local rows if its consistency allows, and otherwise passes it to a site that can. */
@@ -40,6 +43,8 @@ public final class ReadService {
     private final Repairer repairer;
     private final ReaderPromotion promotion;
     private final Pins pins;
+    private final CachedRows cachedRows = new CachedRows();
+    private final ImmediateReads immediateReads;
     private final ReadBatcher batcher;
     private final JobQueue smallReads;
     private final JobQueue largeReads;
@@ -68,7 +73,13 @@ public final class ReadService {
                 "reads",
                 Math.clamp(maxBytes / MeteredReader.SMALL_JOB_BYTES, MIN_SMALL_READ_PERMITS, MAX_SMALL_READ_PERMITS));
         largeReads = JobQueue.createForLargeJobs("large reads", runtime);
+        immediateReads = new ImmediateReads(runtime, topology, replicas, currentReads, cachedRows);
         batcher = new ReadBatcher(runtime, localVoter, replicas, this::startRead);
+    }
+
+    /** See {@link ImmediateReads}. */
+    public List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> reads) {
+        return immediateReads.tryServeReads(caller, reads);
     }
 
     public void serveRead(Replica replica, VoterSet voters, PendingCall call) {
@@ -136,14 +147,15 @@ public final class ReadService {
     /** Answers {@code call} at the replica's commit position: at once if its rows are cached, or else from a worker. */
     private void executeRead(Replica replica, PendingCall call) {
         ReadRequest read = call.getRequest().getRead();
-        Response.Builder response = Response.newBuilder()
-                .setRequestId(call.getRequest().getRequestId())
-                .setPosition(localVoter.getClientPosition(replica));
-        if (replica.hasRows()
-                && !read.getCreatesPin()
-                && checkRead(read, call.getCall(), replica) == null
-                && CachedRows.tryAddResults(runtime.environment().storage(), replica, read, response)) {
-            call.sendResponse(response.build());
+        ByteString response = !read.getCreatesPin() && checkRead(read, call.getCall(), replica) == null
+                ? cachedRows.tryExecuteRequest(
+                        runtime.environment().storage(),
+                        replica,
+                        localVoter.getClientPosition(replica),
+                        call.getRequest())
+                : null;
+        if (response != null) {
+            call.sendResponse(StoredMessages.parseMessage(Response.parser(), response));
         } else {
             batcher.executeRead(replica, createJob(call));
         }

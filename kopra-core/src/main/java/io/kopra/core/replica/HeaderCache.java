@@ -2,67 +2,120 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.environment.CacheLines;
+import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.Placements;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.Placement;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of stored group headers, off the heap. An idle group here costs the garbage collector nothing, and returns to
  * the heap with no store read (journal/replica-state.md). Any header may be missing; one that is present is the latest.
+ *
+ * <p>A slot has the fields of an {@link IdleGroup}, two lengths, the group id and the header. A header that does not fit is
+ * not cached.
  */
 final class HeaderCache {
-    /** A slot holds two length bytes, the group id and the header. A larger pair is not cached. */
-    private static final int SLOT_BYTES = 128;
+    private static final int SLOT_BYTES = 2 * CacheLines.LINE_BYTES;
+
+    /** 0 unless the header is that of an {@link IdleGroup}. */
+    private static final int POSITION_FIELD = 0;
+
+    private static final int PLACEMENT_FIELD = 8;
+    private static final int BALLOT_SITE_FIELD = 12;
+    private static final int ALTERNATE_ROWS_FIELD = 13;
+    private static final int HEADER_LENGTH_FIELD = 14;
+    private static final int ID_LENGTH_FIELD = 15;
+    private static final int ID_FIELD = 16;
 
     /** The index entries of a bucket fill one cache line. */
     private static final int BUCKET_WAYS = 8;
 
     /** Memory is allocated this many slots at a time, as it is needed. */
-    private static final int CHUNK_SLOTS = 1 << 14;
+    private static final int CHUNK_SLOTS = 1 << 15;
+
+    private static final int PLACEMENT_INDEX_BITS = 8;
 
     /** Each entry is the group id's hash, then the slot number plus one; or 0. */
     private final long[] index;
 
-    private final List<ByteBuffer> chunks = new ArrayList<>();
+    private final int bucketCount;
     private final byte[] slotCopy = new byte[SLOT_BYTES];
+
+    /** Recently decoded placements, and their codes, by the hash of the code. */
+    private final Placement[] placements = new Placement[1 << PLACEMENT_INDEX_BITS];
+
+    private final int[] placementCodes = new int[placements.length];
+    private ByteBuffer[] chunks = {};
     private int slotCount;
     private int victimWay;
 
     HeaderCache(int maxHeaders) {
-        index = new long[Math.ceilDiv(maxHeaders, BUCKET_WAYS) * BUCKET_WAYS];
+        bucketCount = Math.ceilDiv(maxHeaders, BUCKET_WAYS);
+        index = new long[CacheLines.FIRST_ALIGNED_LONG + bucketCount * BUCKET_WAYS];
+        Arrays.fill(placements, Placements.decodeSites(0));
     }
 
     @Nullable
     GroupHeader findHeader(String groupId) {
         byte[] id = groupId.getBytes(StandardCharsets.UTF_8);
-        if (findEntry(groupId.hashCode(), id) < 0 || slotCopy[1] == 0) {
+        int slot = findSlot(groupId.hashCode(), id);
+        int headerBytes = slot < 0 ? 0 : getChunk(slot).get(getOffset(slot) + HEADER_LENGTH_FIELD);
+        if (headerBytes == 0) {
             return null;
         }
+        getChunk(slot).get(getOffset(slot) + ID_FIELD + id.length, slotCopy, 0, headerBytes);
         return StoredMessages.parseMessage(
-                GroupHeader.parser(), UnsafeByteOperations.unsafeWrap(slotCopy, 2 + id.length, slotCopy[1]));
+                GroupHeader.parser(), UnsafeByteOperations.unsafeWrap(slotCopy, 0, headerBytes));
     }
 
-    void putHeader(String groupId, ByteString header) {
-        byte[] id = groupId.getBytes(StandardCharsets.UTF_8);
-        int hash = groupId.hashCode();
-        boolean fitsSlot = 2 + id.length + header.size() <= SLOT_BYTES;
-        int entry = findEntry(hash, id);
-        if (entry < 0 && !fitsSlot) {
+    /** Describes the stored header, so the caller must know that the group has no replica on the heap. */
+    @Nullable
+    IdleGroup findIdleGroup(String groupId) {
+        int slot = findSlot(groupId.hashCode(), groupId.getBytes(StandardCharsets.UTF_8));
+        if (slot < 0) {
+            return null;
+        }
+        ByteBuffer chunk = getChunk(slot);
+        int offset = getOffset(slot);
+        long position = chunk.getLong(offset + POSITION_FIELD);
+        return position == 0
+                ? null
+                : new IdleGroup(
+                        position,
+                        decodePlacement(chunk.getInt(offset + PLACEMENT_FIELD)),
+                        chunk.get(offset + BALLOT_SITE_FIELD),
+                        chunk.get(offset + ALTERNATE_ROWS_FIELD) != 0);
+    }
+
+    /** {@code header} is the encoded header of {@code replica} as it is now. */
+    void putHeader(Replica replica, ByteString header) {
+        byte[] id = replica.getGroupId().getBytes(StandardCharsets.UTF_8);
+        int headerOffset = ID_FIELD + id.length;
+        if (headerOffset > SLOT_BYTES) {
             return;
         }
-        int slot = entry < 0 ? allocateSlot(hash) : (int) index[entry] - 1;
-        slotCopy[0] = (byte) id.length;
-        slotCopy[1] = fitsSlot ? (byte) header.size() : 0;
-        System.arraycopy(id, 0, slotCopy, 2, id.length);
-        if (fitsSlot) {
-            header.copyTo(slotCopy, 2 + id.length);
-        }
-        chunks.get(slot / CHUNK_SLOTS).put(slot % CHUNK_SLOTS * SLOT_BYTES, slotCopy);
+        int presentSlot = findSlot(replica.getGroupId().hashCode(), id);
+        int slot = presentSlot < 0 ? allocateSlot(replica.getGroupId().hashCode()) : presentSlot;
+        ByteString cachedHeader = headerOffset + header.size() <= SLOT_BYTES ? header : ByteString.EMPTY;
+        boolean isIdle = replica.hasRows() && replica.getMark() == null && !replica.hasTail();
+        long position =
+                isIdle ? ClientPositions.computePosition(replica.getCommitPosition(), 0, replica.getState()) : 0;
+        ByteBuffer.wrap(slotCopy)
+                .putLong(POSITION_FIELD, position)
+                .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
+                .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
+                .put(ALTERNATE_ROWS_FIELD, (byte) (replica.getState().getUsesAlternateRows() ? 1 : 0))
+                .put(HEADER_LENGTH_FIELD, (byte) cachedHeader.size())
+                .put(ID_LENGTH_FIELD, (byte) id.length)
+                .put(ID_FIELD, id);
+        cachedHeader.copyTo(slotCopy, headerOffset);
+        getChunk(slot).put(getOffset(slot), slotCopy);
     }
 
     void clearHeaders() {
@@ -70,24 +123,43 @@ final class HeaderCache {
         slotCount = 0;
     }
 
-    /** Returns the group's index entry and leaves its slot in {@link #slotCopy}, or returns -1. */
-    private int findEntry(int hash, byte[] id) {
-        int firstEntry = computeFirstEntry(hash);
+    void prefetchBucket(int idHash) {
+        CacheLines.retainLoad(index[computeFirstEntry(idHash)]);
+    }
+
+    /** Follows {@link #prefetchBucket}. */
+    void prefetchSlot(int idHash) {
+        int firstEntry = computeFirstEntry(idHash);
         for (int entry = firstEntry; entry < firstEntry + BUCKET_WAYS && index[entry] != 0; entry++) {
-            if ((int) (index[entry] >> 32) == hash) {
-                int slot = (int) index[entry] - 1;
-                chunks.get(slot / CHUNK_SLOTS).get(slot % CHUNK_SLOTS * SLOT_BYTES, slotCopy);
-                if (Arrays.equals(slotCopy, 2, 2 + slotCopy[0], id, 0, id.length)) {
-                    return entry;
-                }
+            if (getHash(entry) == idHash) {
+                CacheLines.loadRange(getChunk(getSlot(entry)), getOffset(getSlot(entry)), SLOT_BYTES);
+                return;
+            }
+        }
+    }
+
+    /** Returns the group's slot, or -1. */
+    private int findSlot(int idHash, byte[] id) {
+        int firstEntry = computeFirstEntry(idHash);
+        for (int entry = firstEntry; entry < firstEntry + BUCKET_WAYS && index[entry] != 0; entry++) {
+            if (getHash(entry) == idHash && hasId(getSlot(entry), id)) {
+                return getSlot(entry);
             }
         }
         return -1;
     }
 
+    private boolean hasId(int slot, byte[] id) {
+        if (getChunk(slot).get(getOffset(slot) + ID_LENGTH_FIELD) != id.length) {
+            return false;
+        }
+        getChunk(slot).get(getOffset(slot) + ID_FIELD, slotCopy, 0, id.length);
+        return Arrays.equals(slotCopy, 0, id.length, id, 0, id.length);
+    }
+
     /** Takes a free way of the hash's bucket, or else replaces one in rotation. */
-    private int allocateSlot(int hash) {
-        int firstEntry = computeFirstEntry(hash);
+    private int allocateSlot(int idHash) {
+        int firstEntry = computeFirstEntry(idHash);
         int entry = firstEntry;
         while (entry < firstEntry + BUCKET_WAYS && index[entry] != 0) {
             entry++;
@@ -96,19 +168,51 @@ final class HeaderCache {
         if (entry == firstEntry + BUCKET_WAYS) {
             victimWay = (victimWay + 1) % BUCKET_WAYS;
             entry = firstEntry + victimWay;
-            slot = (int) index[entry] - 1;
+            slot = getSlot(entry);
         } else {
             slot = slotCount++;
-            if (slot / CHUNK_SLOTS == chunks.size()) {
-                chunks.add(ByteBuffer.allocateDirect(Math.min(CHUNK_SLOTS, index.length) * SLOT_BYTES));
+            if (slot / CHUNK_SLOTS == chunks.length) {
+                addChunk();
             }
         }
-        index[entry] = ((long) hash << 32) | (slot + 1);
+        index[entry] = ((long) idHash << Integer.SIZE) | (slot + 1);
         return slot;
     }
 
-    private int computeFirstEntry(int hash) {
-        long mixed = Integer.toUnsignedLong(hash * 0x9E3779B9);
-        return (int) ((mixed * (index.length / BUCKET_WAYS)) >>> 32) * BUCKET_WAYS;
+    private void addChunk() {
+        int chunkSlotCount = Math.min(CHUNK_SLOTS, bucketCount * BUCKET_WAYS);
+        chunks = Arrays.copyOf(chunks, chunks.length + 1);
+        chunks[chunks.length - 1] =
+                ByteBuffer.allocateDirect((chunkSlotCount + 1) * SLOT_BYTES).alignedSlice(SLOT_BYTES);
+    }
+
+    private Placement decodePlacement(int code) {
+        int placementIndex = (code * 0x9E3779B9) >>> (Integer.SIZE - PLACEMENT_INDEX_BITS);
+        if (placementCodes[placementIndex] != code) {
+            placementCodes[placementIndex] = code;
+            placements[placementIndex] = Placements.decodeSites(code);
+        }
+        return placements[placementIndex];
+    }
+
+    private int getHash(int entry) {
+        return (int) (index[entry] >> Integer.SIZE);
+    }
+
+    private int getSlot(int entry) {
+        return (int) index[entry] - 1;
+    }
+
+    private ByteBuffer getChunk(int slot) {
+        return chunks[slot / CHUNK_SLOTS];
+    }
+
+    private static int getOffset(int slot) {
+        return slot % CHUNK_SLOTS * SLOT_BYTES;
+    }
+
+    private int computeFirstEntry(int idHash) {
+        long mixed = Integer.toUnsignedLong(idHash * 0x9E3779B9);
+        return CacheLines.FIRST_ALIGNED_LONG + (int) ((mixed * bucketCount) >>> Integer.SIZE) * BUCKET_WAYS;
     }
 }

@@ -2,6 +2,7 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.CacheLines;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.SiteSets;
@@ -42,7 +43,7 @@ public final class ReplicaCache {
     private final NodeRuntime runtime;
     private final Topology topology;
     private final BatchWriter batches;
-    private final Map<String, Replica> replicas = new HashMap<>();
+    private final ReplicaTable replicas = new ReplicaTable();
     private final Map<String, List<Consumer<Replica>>> loadingGroups = new HashMap<>();
     /** Every cached replica that is not being evicted, in second-chance order. */
     private final TicketQueue<Replica> evictionQueue = new TicketQueue<>();
@@ -87,9 +88,8 @@ public final class ReplicaCache {
 
     /** Returns the group's replica if that needs no store read. */
     public @Nullable Replica findReplica(String groupId) {
-        Replica replica = replicas.get(groupId);
+        Replica replica = findHeapReplica(groupId);
         if (replica != null) {
-            replica.isReferenced = true;
             return replica;
         }
         GroupHeader header = headers.findHeader(groupId);
@@ -100,6 +100,47 @@ public final class ReplicaCache {
         registerReplica(replica);
         decodedReplicas.add(replica);
         return replica;
+    }
+
+    /** Returns the group's replica if it is already on the heap. */
+    public @Nullable Replica findHeapReplica(String groupId) {
+        Replica replica = replicas.findReplica(groupId);
+        if (replica != null) {
+            replica.isReferenced = true;
+        }
+        return replica;
+    }
+
+    /** Describes a group for which {@link #findHeapReplica} has just returned null, if it is idle and its header is cached. */
+    public @Nullable IdleGroup findIdleGroup(String groupId) {
+        return headers.findIdleGroup(groupId);
+    }
+
+    /** Overlaps the processor's cache misses of finding these groups. Each loop loads what the next one needs. */
+    public void prefetchGroups(List<String> groupIds) {
+        int[] idHashes = new int[groupIds.size()];
+        for (int index = 0; index < idHashes.length; index++) {
+            idHashes[index] = groupIds.get(index).hashCode();
+            replicas.prefetchBucket(idHashes[index]);
+        }
+        List<Replica> likelyReplicas = new ArrayList<>(idHashes.length);
+        int absentCount = 0;
+        for (int idHash : idHashes) {
+            Replica replica = replicas.findLikelyReplica(idHash);
+            if (replica == null) {
+                idHashes[absentCount++] = idHash;
+                headers.prefetchBucket(idHash);
+            } else {
+                likelyReplicas.add(replica);
+                CacheLines.retainLoad(replica.lastPosition + replica.evictionTicket + replica.pinCount);
+            }
+        }
+        for (int index = 0; index < absentCount; index++) {
+            headers.prefetchSlot(idHashes[index]);
+        }
+        for (Replica replica : likelyReplicas) {
+            CacheLines.retainLoad(replica.getGroupId().length());
+        }
     }
 
     /** Runs {@code action} with the group's replica: now if it is cached, or else in order after it is loaded. */
@@ -143,7 +184,7 @@ public final class ReplicaCache {
         BitSet idleShards = (BitSet) shards.clone();
         idleShards.andNot(droppingShards);
         loadingGroups.keySet().forEach(groupId -> idleShards.clear(topology.computeShard(groupId)));
-        List<Replica> candidates = replicas.values().stream()
+        List<Replica> candidates = replicas.listReplicas().stream()
                 .filter(replica -> shards.get(replica.getShard()))
                 .toList();
         candidates.stream().filter(Replica::isPinned).forEach(replica -> idleShards.clear(replica.getShard()));
@@ -153,7 +194,7 @@ public final class ReplicaCache {
         for (Replica replica : candidates) {
             if (idleShards.get(replica.getShard())) {
                 dirtyReplicas.removeReplica(replica);
-                replicas.remove(replica.getGroupId());
+                replicas.removeReplica(replica);
             }
         }
 
@@ -175,7 +216,7 @@ public final class ReplicaCache {
     }
 
     private void registerReplica(Replica replica) {
-        replicas.put(replica.getGroupId(), replica);
+        replicas.addReplica(replica);
         replica.isCold = replica.lastSequence <= batches.getAgedSequence();
     }
 
@@ -183,7 +224,7 @@ public final class ReplicaCache {
     private void sweepDecodedReplicas(long nowNanos) {
         for (Replica replica : decodedReplicas) {
             if (isEvictable(replica) && replica.activity == null) {
-                replicas.remove(replica.getGroupId(), replica);
+                replicas.removeReplica(replica);
             } else {
                 queueForEviction(replica, nowNanos);
             }
@@ -199,7 +240,7 @@ public final class ReplicaCache {
     private ByteString cacheHeader(Replica replica) {
         ByteString header =
                 ReplicaCodec.createHeader(replica, replica.lastSequence).toByteString();
-        headers.putHeader(replica.getGroupId(), header);
+        headers.putHeader(replica, header);
         return header;
     }
 
@@ -319,6 +360,10 @@ public final class ReplicaCache {
         if (!isDue) {
             return;
         }
+        coldReplicas.forEach(
+                replica -> headers.prefetchBucket(replica.getGroupId().hashCode()));
+        coldReplicas.forEach(
+                replica -> headers.prefetchSlot(replica.getGroupId().hashCode()));
         for (Replica replica : coldReplicas) {
             if (hasFinishedWrite(replica) && evictionQueue.removeElement(replica.evictionTicket)) {
                 replica.isReferenced = false;
@@ -378,7 +423,7 @@ public final class ReplicaCache {
                 queueForEviction(replica, nowNanos);
             } else if (isStored(replica)) {
                 evictionQueue.removeFirst();
-                replicas.remove(replica.getGroupId());
+                replicas.removeReplica(replica);
             } else if (canWriteBack) {
                 evictionQueue.removeFirst();
                 startEviction(replica);
@@ -397,7 +442,7 @@ public final class ReplicaCache {
 
     private void finishEviction(Replica replica) {
         if (isEvictable(replica)) {
-            replicas.remove(replica.getGroupId());
+            replicas.removeReplica(replica);
         } else {
             queueForEviction(replica, runtime.getNowNanos());
         }

@@ -35,12 +35,18 @@ public final class StoreKeys {
      * bytes nearly unique, which the store's prefix Bloom filter needs.
      */
     public static ByteString createGroupKey(int shard, String groupId) {
+        return UnsafeByteOperations.unsafeWrap(encodeGroupKey(shard, groupId));
+    }
+
+    public static byte[] encodeGroupKey(int shard, String groupId) {
         byte[] id = groupId.getBytes(StandardCharsets.UTF_8);
-        return wrapKey(ByteBuffer.allocate(GROUP_ID_OFFSET + id.length)
+        byte[] key = new byte[GROUP_ID_OFFSET + id.length];
+        ByteBuffer.wrap(key)
                 .putShort((short) shard)
                 .putInt(groupId.hashCode() * 0x9E3779B9)
                 .putShort((short) id.length)
-                .put(id));
+                .put(id);
+        return key;
     }
 
     public static String parseGroupId(ByteString groupKey) {

@@ -64,6 +64,15 @@ public final class RequestMetrics {
         }
     }
 
+    /** Records {@code readCount} successful reads that arrived together. */
+    public void recordReads(int readCount, long arrivalNanos) {
+        long durationNanos = System.nanoTime() - arrivalNanos;
+        for (int count = 0; count < readCount; count++) {
+            readTimer.record(durationNanos, TimeUnit.NANOSECONDS);
+            readLatencies.recordDuration(durationNanos);
+        }
+    }
+
     public void recordError(ErrorCode code) {
         Objects.requireNonNull(errorCounters.get(code)).increment();
         if (FAILURE_CODES.contains(code)) {

@@ -14,11 +14,13 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.core.proto.Call;
+import io.kopra.core.read.SimpleRead;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes one request in two steps, so that its heap size is known and admitted before any of it is allocated: a field
@@ -124,6 +126,17 @@ final class RequestDecoder {
     /** Returns the request's own timestamp, which {@link #measureHeapBytes} has found, or 0. */
     long getSentNanos() {
         return sentNanos;
+    }
+
+    /** Returns null unless the request is a {@link SimpleRead}, which is too small to need the two steps. */
+    @Nullable
+    SimpleRead tryDecodeSimpleRead() {
+        return SimpleRead.tryDecodeRequest(bytes, offset, length);
+    }
+
+    /** Like {@link #measureHeapBytes}, for a {@link SimpleRead}. */
+    long estimateSimpleReadBytes() {
+        return HEAP_BYTES_PER_REQUEST + (long) length;
     }
 
     /** Returns an estimate of the decoded size, or throws {@link KopraException}. */

@@ -1,12 +1,15 @@
 package io.kopra.server.rpc;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.core.node.CallHandler;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
+import io.kopra.core.read.SimpleRead;
 import io.kopra.server.metrics.RequestMetrics;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
@@ -17,8 +20,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public final class RequestQueue {
             KopraException.createError(ErrorCode.UNAVAILABLE, "The node is stopping");
 
     private final Reactor reactor;
-    private final BiConsumer<Call, Consumer<Response>> callHandler;
+    private final CallHandler callHandler;
     private final RequestMetrics metrics;
     private final AtomicLong queuedBytes = new AtomicLong();
 
@@ -64,12 +65,7 @@ public final class RequestQueue {
 
     private @Nullable CountDownLatch drainedLatch;
 
-    /** {@code callHandler} runs on the event loop, and responds exactly once, on the event loop. */
-    public RequestQueue(
-            Reactor reactor,
-            BiConsumer<Call, Consumer<Response>> callHandler,
-            RequestMetrics metrics,
-            LongSupplier maxQueuedNanos) {
+    public RequestQueue(Reactor reactor, CallHandler callHandler, RequestMetrics metrics, LongSupplier maxQueuedNanos) {
         this.maxQueuedNanos = maxQueuedNanos;
         this.reactor = reactor;
         this.callHandler = callHandler;
@@ -120,6 +116,7 @@ public final class RequestQueue {
         private final long arrivalNanos;
         private final boolean isOnLoop = reactor.isCurrentThread();
         private List<Call> calls = new ArrayList<>();
+        private List<SimpleRead> reads = new ArrayList<>();
         private long callBytes;
         private ClockEvidence clockEvidence = ClockEvidence.getDefaultInstance();
 
@@ -133,12 +130,20 @@ public final class RequestQueue {
 
         /** Records the client's timestamp of the requests that follow, or 0 if they have none. */
         void recordTimestamp(long sentNanos) {
+            if (!reads.isEmpty()) {
+                flush();
+            }
             clockEvidence = connection.getClock().recordMessage(sentNanos);
         }
 
         /** Decodes and admits a request, unless its batch has an error. Returns null, or the response if it is refused. */
         @Nullable
         Response addEncodedRequest(RequestDecoder decoder, @Nullable RequestError batchError) {
+            SimpleRead read = batchError == null && checkAdmission() == null ? decoder.tryDecodeSimpleRead() : null;
+            if (read != null) {
+                addRead(read, decoder.estimateSimpleReadBytes());
+                return null;
+            }
             try {
                 long heapBytes = decoder.measureHeapBytes();
                 RequestError refusal = batchError == null ? checkAdmission() : batchError;
@@ -171,11 +176,14 @@ public final class RequestQueue {
         }
 
         void flush() {
-            if (calls.isEmpty()) {
+            if (calls.isEmpty() && reads.isEmpty()) {
                 return;
             }
             List<Call> eventCalls = calls;
+            List<SimpleRead> eventReads = reads;
+            Call caller = describeCaller(Call.newBuilder());
             long eventBytes = callBytes;
+            reads = new ArrayList<>();
             calls = new ArrayList<>();
             callBytes = 0;
             ownQueuedBytes.addAndGet(eventBytes);
@@ -185,7 +193,14 @@ public final class RequestQueue {
                 if (!isOnLoop) {
                     lastWaitNanos = waitNanos;
                 }
-                eventCalls.forEach(waitNanos < maxQueuedNanos.getAsLong() ? this::runCall : this::refuseCall);
+                if (waitNanos < maxQueuedNanos.getAsLong()) {
+                    serveReads(caller, eventReads, eventCalls);
+                    callHandler.prefetchCalls(eventCalls);
+                    eventCalls.forEach(this::runCall);
+                } else {
+                    eventReads.forEach(read -> sink.acceptResponse(createRefusal(read.getRequestId(), QUEUE_SLOW)));
+                    eventCalls.forEach(this::refuseCall);
+                }
                 ownQueuedBytes.addAndGet(-eventBytes);
             });
         }
@@ -202,16 +217,52 @@ public final class RequestQueue {
             if (call.getRequestOrBuilder().getReadOrBuilder().getCreatesPin()) {
                 call.setCertificateId(connection.getCredential().getCertificateId());
             }
-            calls.add(call.setExpansionBytes(expansionBytes)
-                    .setClockEvidence(clockEvidence)
+            calls.add(describeCaller(call.setExpansionBytes(expansionBytes)));
+            countRequest(heapBytes);
+        }
+
+        private void addRead(SimpleRead read, long heapBytes) {
+            if (read.getSentNanos() != 0) {
+                recordTimestamp(read.getSentNanos());
+            }
+            reads.add(read);
+            countRequest(heapBytes);
+        }
+
+        private Call describeCaller(Call.Builder call) {
+            return call.setClockEvidence(clockEvidence)
                     .setConnectionId(connection.getId())
                     .setGroupPrefix(identity.groupPrefix())
                     .setIsPrivileged(identity.hasRole(Identity.Role.ADMIN))
-                    .build());
+                    .build();
+        }
+
+        private void countRequest(long heapBytes) {
             callBytes += heapBytes;
-            if (calls.size() == MAX_CALLS_PER_EVENT) {
+            if (calls.size() + reads.size() == MAX_CALLS_PER_EVENT) {
                 flush();
             }
+        }
+
+        /** Answers the reads that wait for nothing, and adds the others to {@code eventCalls}. */
+        private void serveReads(Call caller, List<SimpleRead> eventReads, List<Call> eventCalls) {
+            if (eventReads.isEmpty()) {
+                return;
+            }
+            List<@Nullable ByteString> responses = callHandler.tryServeReads(caller, eventReads);
+            int servedCount = 0;
+            for (int index = 0; index < eventReads.size(); index++) {
+                SimpleRead read = eventReads.get(index);
+                ByteString response = responses.get(index);
+                if (response == null) {
+                    eventCalls.add(
+                            caller.toBuilder().setRequest(read.toRequest()).build());
+                } else {
+                    sink.acceptEncodedRead(read.getRequestId(), response);
+                    servedCount++;
+                }
+            }
+            metrics.recordReads(servedCount, arrivalNanos);
         }
 
         private void refuseCall(Call call) {
@@ -226,7 +277,7 @@ public final class RequestQueue {
             Request.OperationCase operation = call.getRequest().getOperationCase();
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
-            callHandler.accept(call, response -> {
+            callHandler.submitCall(call, response -> {
                 metrics.recordResponse(operation, response, arrivalNanos);
                 sink.acceptResponse(response);
                 runningCallCount -= runningCount;

@@ -31,6 +31,7 @@ class SimulationTest {
                         "started_terms",
                         "lease_waits",
                         "follower_local_reads",
+                        "idle_group_reads",
                         "installed_snapshots",
                         "skips",
                         "relayed_frames",

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.cluster;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.proto.Member;
@@ -8,10 +9,13 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.read.SimpleRead;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -147,10 +151,20 @@ public final class Machine {
 
     private void executeCall(Node node, Call call, Consumer<Response> onResponse) {
         cluster.getObserver().onCallSubmitted(this, call);
-        node.submitCall(call, response -> {
+        Consumer<Response> receiver = response -> {
             cluster.getObserver().onCallAnswered(this, call, response);
             onResponse.accept(response);
-        });
+        };
+        byte[] request = call.getRequest().toByteArray();
+        SimpleRead read = SimpleRead.tryDecodeRequest(request, 0, request.length);
+        ByteString response =
+                read == null ? null : node.tryServeReads(call, List.of(read)).getFirst();
+        if (response == null) {
+            node.prefetchCalls(List.of(call));
+            node.submitCall(call, receiver);
+        } else {
+            receiver.accept(StoredMessages.parseMessage(Response.parser(), response));
+        }
     }
 
     /** Returns the node's status without waking it, or null if it is down. */

@@ -11,6 +11,7 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.WorkKind;
+import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.EnumMap;
@@ -21,7 +22,8 @@ import java.util.function.Consumer;
 /**
  * Works through the work index and the peers' backlogs with no client involved: catches up marked groups, resolves
  * half-accepted positions, and passes the groups with other work to their handlers. It takes small steps, and its
- * messages take the bulk lane, which both ends serve after live traffic.
+ * messages take the bulk lane, which both ends serve after live traffic. After an outage it runs the {@link LogStream}
+ * first, and repairs single groups only when that has ended.
  */
 public final class BackgroundRepair {
     private static final class Repair {
@@ -51,15 +53,20 @@ public final class BackgroundRepair {
     private final BacklogReader backlog;
     private final Map<WorkKind, Consumer<Replica>> handlers;
     private final RepairPacer pacer;
+    private final LiveLatency liveLatency;
+    private final LogStream stream;
     private final Map<WorkKind, WorkIndexScan> scans = new EnumMap<>(WorkKind.class);
     private final ActiveGroups<Repair> repairs = new ActiveGroups<>();
-    private LateWrites lateWrites = LateWrites.NONE;
+
     private int loadingCount;
     private boolean isStepScheduled;
     private boolean isProbingStore;
     private long probeStartNanos;
     private long tailCount;
     private long previousTailCount;
+
+    /** The streamed groups when no change was last unread. */
+    private long earlierStreamedCount;
 
     /** {@code handlers} has an entry for each kind other than {@code BEHIND} and {@code TAIL}. */
     public BackgroundRepair(
@@ -72,6 +79,8 @@ public final class BackgroundRepair {
             ReplicaLog replicaLog,
             Repairer repairer,
             RepairPacer pacer,
+            LiveLatency liveLatency,
+            LogStream stream,
             SnapshotReceiver snapshots,
             BacklogReader backlog,
             Map<WorkKind, Consumer<Replica>> handlers) {
@@ -87,6 +96,8 @@ public final class BackgroundRepair {
         this.backlog = backlog;
         this.handlers = handlers;
         this.pacer = pacer;
+        this.liveLatency = liveLatency;
+        this.stream = stream;
         for (WorkKind kind : WorkKind.values()) {
             scans.put(kind, new WorkIndexScan(runtime, kind));
         }
@@ -97,7 +108,14 @@ public final class BackgroundRepair {
      * unprocessed change of a backlog counts as a group.
      */
     public long getLaggingGroupCount() {
-        return replicaLog.getBehindCount() + backlog.countUnprocessedChanges() + Math.max(tailCount, previousTailCount);
+        return replicaLog.getBehindCount() + estimateUnreadChanges() + Math.max(tailCount, previousTailCount);
+    }
+
+    /** Returns the unprocessed changes, less one for each streamed group. It is 0 only if none is left and the stream has ended. */
+    public long estimateUnreadChanges() {
+        long changeCount = backlog.countUnprocessedChanges();
+        long streamedCount = runtime.events().getCount(EventCounts.Event.STREAMED_GROUPS) - earlierStreamedCount;
+        return changeCount == 0 && !stream.isRunning() ? 0 : Math.max(1, changeCount - streamedCount);
     }
 
     /** Expires overdue repairs and starts due passes. Called once per tick. */
@@ -109,9 +127,11 @@ public final class BackgroundRepair {
             }
         });
         pacer.recordTimeouts(inFlightCount - repairs.getGroupCount());
-        LateWrites totals = LateWrites.sumTotals(runtime, topology);
-        pacer.getRate().recordLateFraction(totals.computeLateFractionSince(lateWrites));
-        lateWrites = totals;
+
+        stream.expireQueries();
+        if (estimateUnreadChanges() == 0) {
+            earlierStreamedCount = runtime.events().getCount(EventCounts.Event.STREAMED_GROUPS);
+        }
         int indexedKinds = replicas.pollIndexedKinds();
         scans.forEach((kind, scan) -> {
             if (kind.isIn(indexedKinds)) {
@@ -132,6 +152,10 @@ public final class BackgroundRepair {
         pacer.addCredit(startNanos);
         pacer.getRate().recordStoreWait(measureStoreWaitNanos());
         boolean isBusy = countInFlight() >= RepairPacer.MIN_WINDOW;
+        if (stream.isRunning() && canWrite() && !runtime.isDiskFull()) {
+            stream.requestPages();
+            isBusy = true;
+        }
         boolean hasMore = false;
         for (Map.Entry<WorkKind, WorkIndexScan> scan : scans.entrySet()) {
             isBusy |= visitIndexedGroups(scan.getKey(), scan.getValue());
@@ -144,6 +168,9 @@ public final class BackgroundRepair {
         }
         pacer.getRate().recordStep(startNanos, runtime.getNowNanos(), !pacer.hasBackgroundCredit());
         isBusy |= !pacer.hasBackgroundCredit();
+        if (isBusy) {
+            pacer.getRate().recordPressure(liveLatency.pollPressure());
+        }
         isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
         if (isStepScheduled) {
             Intervals intervals = runtime.intervals();
@@ -154,7 +181,7 @@ public final class BackgroundRepair {
 
     /** Returns how long the current probe has waited to reach the store. */
     private long measureStoreWaitNanos() {
-        if (!isProbingStore && repairs.getGroupCount() > 0) {
+        if (!isProbingStore && (repairs.getGroupCount() > 0 || stream.isRunning())) {
             isProbingStore = true;
             probeStartNanos = runtime.getNowNanos();
             batches.runAfterWrite(() -> isProbingStore = false);
@@ -197,13 +224,18 @@ public final class BackgroundRepair {
         return repairs.getGroupCount() + loadingCount + backlog.getLoadingCount();
     }
 
+    private boolean canWrite() {
+        return !batches.isBacklogged() && !replicas.isBacklogged() && detector.isHealthy();
+    }
+
     private boolean canStartWork(WorkKind kind) {
-        if (batches.isBacklogged() || replicas.isBacklogged() || !detector.isHealthy()) {
+        if (!canWrite()) {
             return false;
         }
         return switch (kind) {
             case BEHIND ->
-                pacer.hasBackgroundCredit()
+                !stream.isRunning()
+                        && pacer.hasBackgroundCredit()
                         && countInFlight() < pacer.getWindow()
                         && snapshots.hasCapacity()
                         && !runtime.isDiskFull();

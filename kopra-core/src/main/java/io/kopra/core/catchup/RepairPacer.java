@@ -62,6 +62,16 @@ public final class RepairPacer {
         backgroundCredit -= GROUP_COST + meanEntryCount;
     }
 
+    /** Returns the cost of applying {@code entryCount} entries to one group. */
+    static double computeCost(int entryCount) {
+        return GROUP_COST + entryCount;
+    }
+
+    /** Charges background work. A negative {@code cost} is a refund. */
+    void chargeCost(double cost) {
+        backgroundCredit -= cost;
+    }
+
     /** Refunds most of a visit that found nothing to repair. */
     void refundVisit() {
         backgroundCredit += GROUP_COST + meanEntryCount - SKIPPED_GROUP_COST;

@@ -15,9 +15,6 @@ final class RepairRate {
     private static final double MAX_INCREASE = 0.15;
     private static final double DECREASE_FACTOR = 0.8;
 
-    /** Writes are a fifth of the mail workload, and are the first requests to miss their budget. */
-    private static final double MAX_LATE_FRACTION = 0.03;
-
     /** The steps themselves may take this fraction of the event loop. It is the only limit while none starts a repair. */
     private static final double MAX_LOOP_FRACTION = 0.2;
 
@@ -44,13 +41,12 @@ final class RepairRate {
     }
 
     private final long periodNanos;
-    private final SignalLimit lateLimit = new SignalLimit(MAX_LATE_FRACTION);
 
     /** At least 10 ms by default. A live request has 25 ms beyond its round trips. */
     private final SignalLimit delayLimit;
 
     private double stepCost = MIN_STEP_COST;
-    private double lateRatio;
+    private double pressure;
 
     // Of the current period.
     private long periodEndNanos;
@@ -76,9 +72,9 @@ final class RepairRate {
         delayCount++;
     }
 
-    /** Reports the fraction of the live writes that were late, here and at the peers. Called once per tick. */
-    void recordLateFraction(double fraction) {
-        lateRatio = lateLimit.recordValue(fraction, isRateLow());
+    /** Reports {@link LiveLatency#pollPressure}. */
+    void recordPressure(double livePressure) {
+        pressure = livePressure;
     }
 
     /** Reports how long a write has waited to reach the store. No reply waits for that, so no delay shows it. */
@@ -97,7 +93,7 @@ final class RepairRate {
                 delayCount > 0 && delayLimit.recordValue((double) totalDelayNanos / delayCount, isRateLow()) > 1;
         boolean mustDecrease =
                 !hasReachedLimit || isDelayed || isStoreBehind || totalStepNanos > MAX_LOOP_FRACTION * periodNanos;
-        double factor = mustDecrease ? DECREASE_FACTOR : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (1 - lateRatio));
+        double factor = mustDecrease ? DECREASE_FACTOR : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (1 - pressure));
         stepCost = Math.clamp(stepCost * factor, MIN_STEP_COST, MAX_STEP_COST);
         periodEndNanos = endNanos + periodNanos;
         totalDelayNanos = 0;

@@ -26,6 +26,7 @@ public final class FailureDetector {
     private final HeartbeatSchedule schedule = new HeartbeatSchedule();
     private final BooleanSupplier isWalStalled;
     private final int incarnation;
+    private final Standby standby;
     private List<VoterSet> voterSets = List.of();
     private long voterSetsVersion;
     private long lastCheckNanos;
@@ -46,6 +47,14 @@ public final class FailureDetector {
         this.incarnation = incarnation;
         lastCheckNanos = runtime.getNowNanos();
         healthySinceNanos = lastCheckNanos;
+        standby = new Standby(topology);
+        if (incarnation > 1) {
+            standby.startStandby();
+        }
+    }
+
+    public Standby getStandby() {
+        return standby;
     }
 
     /** Returns whether this node has a two-way majority in some shard and a working WAL, and is not resigning. */
@@ -97,6 +106,7 @@ public final class FailureDetector {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)
+                .setStandbyShardCount(standby.getShardCount())
                 .addAllProcedureNames(topology.getProcedureNames())
                 .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
@@ -124,6 +134,7 @@ public final class FailureDetector {
         Intervals intervals = runtime.intervals();
         if (nowNanos - lastCheckNanos > intervals.getSuspicionNanos()) {
             healthySinceNanos = nowNanos; // This process was paused, so its peers suspect it.
+            standby.startStandby();
         }
         lastCheckNanos = nowNanos;
         for (Peer peer : topology.getPeers()) {
@@ -142,7 +153,9 @@ public final class FailureDetector {
         isHealthy = hasMajority && !isWalStalled.getAsBoolean() && !isResigning;
         if (!isHealthy) {
             healthySinceNanos = nowNanos;
+            standby.startStandby();
         }
+        standby.updateVoterSets(voterSets);
     }
 
     private void updateSuspicion(Peer peer, long nowNanos) {
@@ -170,6 +183,7 @@ public final class FailureDetector {
                 || !heartbeat.getProcedureNamesList().equals(peer.lastHeartbeat.getProcedureNamesList());
         peer.lastHeartbeat = heartbeat;
         peer.hasSentHeartbeat = true;
+        standby.updateVoterSets(voterSets);
         if (hasNewProcedures) {
             topology.listVoterSets().forEach(topology::compareProcedures);
         }

@@ -56,7 +56,8 @@ final class Inspector {
                 .setMemberId(topology.getMemberId())
                 .setIncarnation(localVoter.incarnation())
                 .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
-                .setUnreadChangeCount(roles.backlog.countUnprocessedChanges())
+                .setUnreadChangeCount(roles.backgroundRepair.estimateUnreadChanges())
+                .setStandbyShardCount(roles.standby.getShardCount())
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         runtime.environment().clock().getWallMillis()))

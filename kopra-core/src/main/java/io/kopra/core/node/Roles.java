@@ -2,6 +2,11 @@ package io.kopra.core.node;
 
 import io.kopra.api.proto.Response;
 import io.kopra.core.catchup.BackgroundRepair;
+import io.kopra.core.catchup.CatchUpQueries;
+import io.kopra.core.catchup.LiveLatency;
+import io.kopra.core.catchup.LogPageApplier;
+import io.kopra.core.catchup.LogStream;
+import io.kopra.core.catchup.LogStreamSource;
 import io.kopra.core.catchup.OverdueCheck;
 import io.kopra.core.catchup.RepairPacer;
 import io.kopra.core.catchup.Repairer;
@@ -10,6 +15,8 @@ import io.kopra.core.catchup.SnapshotSender;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Standby;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.BacklogReader;
@@ -26,6 +33,7 @@ import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.queue.NodeOutboxHost;
 import io.kopra.core.queue.OutboxDispatcher;
@@ -59,6 +67,7 @@ import io.kopra.core.wire.Settled;
 import io.kopra.core.write.WritePipeline;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** The protocol roles of a running node, wired together, and the dispatch of group messages and ticks to them. */
 final class Roles {
@@ -71,6 +80,8 @@ final class Roles {
     final LeaseGrantor grantor;
     final LeaseHolder leases;
     final BacklogReader backlog;
+    final Standby standby;
+    final LiveLatency liveLatency;
     final Forwarder forwarder;
     final CallTable calls;
     final Router router;
@@ -88,6 +99,8 @@ final class Roles {
     private final Replicator replicator;
     private final Elections elections;
     private final Repairer repairer;
+    private final CatchUpQueries catchUpQueries;
+    private final LogStreamSource streamSource;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final OverdueCheck overdueCheck;
@@ -151,6 +164,7 @@ final class Roles {
         takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor);
 
         retention = new Retention(runtime, localVoter, groupMessenger, batches, replicaLog);
+        liveLatency = new LiveLatency(runtime.intervals());
         RepairPacer pacer = new RepairPacer(runtime.intervals());
         learner = new Learner(
                 runtime,
@@ -221,6 +235,13 @@ final class Roles {
                 runtime, localVoter, messenger, groupMessenger, replicas, replicaLog, leases, replicator, repairer);
         placementPolicy = new PlacementPolicy(runtime, topology, leases);
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
+        standby = detector.getStandby();
+        ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) ->
+                acceptor.handleSettled(replica, new Settled(replica.getGroupId(), stablePosition, 0, null));
+        catchUpQueries = new CatchUpQueries(runtime, messenger);
+        streamSource = new LogStreamSource(runtime, topology, messenger, replicas, entryRetirer);
+        LogPageApplier pageApplier =
+                new LogPageApplier(runtime, localVoter, batches, replicas, replicaLog, entryRetirer, catchUpQueries);
         backgroundRepair = new BackgroundRepair(
                 runtime,
                 topology,
@@ -231,6 +252,8 @@ final class Roles {
                 replicaLog,
                 repairer,
                 pacer,
+                liveLatency,
+                new LogStream(runtime, localVoter, standby, pacer, catchUpQueries, pageApplier),
                 snapshotReceiver,
                 backlog,
                 Map.of(
@@ -319,6 +342,16 @@ final class Roles {
         }
     }
 
+    void handleCatchUpMessage(Peer peer, long shardMapVersion, CatchUpMessage message) {
+        switch (message.getKindCase()) {
+            case PAGE_QUERY -> streamSource.handlePageQuery(peer, shardMapVersion, message);
+            case APPLIED_QUERY -> streamSource.handleAppliedQuery(peer, shardMapVersion, message);
+            case STABLE_NOTICE -> streamSource.handleStableNotice(shardMapVersion, message.getStableNotice());
+            case PAGE, APPLIED_REPLY -> catchUpQueries.handleReply(message);
+            case KIND_NOT_SET -> {}
+        }
+    }
+
     /** Lets each role that waits on the replica act on its new state. */
     void handleChangedReplica(Replica replica) {
         if (replica.isPinned()) {
@@ -374,6 +407,7 @@ final class Roles {
         watches.expireWatches();
         snapshotReceiver.retryTransfers();
         overdueCheck.runDueChecks();
+        liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();
         scrubber.runTick();
         deadLetters.runTick();

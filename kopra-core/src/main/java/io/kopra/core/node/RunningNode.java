@@ -357,6 +357,7 @@ final class RunningNode implements Membership.Host {
                 case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply(), frame);
                 case CLOCK_PROBE -> clocks.handleProbe(peer, message.getClockProbe());
                 case CLOCK_PROBE_REPLY -> clocks.handleProbeReply(frame, message.getClockProbeReply());
+                case CATCH_UP -> roles.handleCatchUpMessage(peer, frame.getShardMapVersion(), message.getCatchUp());
                 case BACKLOG_REQUEST -> roles.grantor.handleBacklogRequest(peer, message.getBacklogRequest());
                 case BACKLOG_PAGE -> roles.backlog.handlePage(peer, message.getBacklogPage());
                 case FORWARDED_CALL, FORWARDED_RESPONSE, HANDSHAKE, MEMBERSHIP, KIND_NOT_SET -> {}

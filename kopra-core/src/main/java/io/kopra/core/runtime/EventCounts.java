@@ -33,6 +33,7 @@ public final class EventCounts {
         MARKED_GROUPS,
         FETCHES,
         LEARNED_ENTRIES,
+        STREAMED_GROUPS,
         SKIPS,
         INSTALLED_SNAPSHOTS,
         COPIED_SHARDS,

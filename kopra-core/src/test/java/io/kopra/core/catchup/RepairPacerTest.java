@@ -13,8 +13,12 @@ class RepairPacerTest {
     private static final Intervals INTERVALS = Intervals.fromTiming(NodeSettings.Timing.DEFAULT);
     private static final int STEPS_PER_SECOND = 400;
     private static final int STEPS_PER_TICK = 80;
+    private static final int WRITES_PER_TICK = 2_400;
 
     private final RepairPacer pacer = new RepairPacer(INTERVALS);
+    private final LiveLatency liveLatency = new LiveLatency(INTERVALS);
+    private long timedCount;
+    private long lateCount;
     private long nowNanos;
     private long storeWaitNanos;
     private int entriesPerGroup = 1;
@@ -87,7 +91,11 @@ class RepairPacerTest {
                 pacer.recordRepair(entriesPerGroup);
             }
             if (step % STEPS_PER_TICK == 0) {
-                pacer.getRate().recordLateFraction(lateFraction.applyAsDouble(groupCount));
+                timedCount += WRITES_PER_TICK;
+                lateCount += Math.round(WRITES_PER_TICK * lateFraction.applyAsDouble(groupCount));
+                liveLatency.recordTotals(1, timedCount, lateCount, nowNanos);
+                liveLatency.finishTick();
+                pacer.getRate().recordPressure(liveLatency.pollPressure());
             }
             pacer.getRate().recordStep(nowNanos, nowNanos, true);
             totalCount += groupCount;

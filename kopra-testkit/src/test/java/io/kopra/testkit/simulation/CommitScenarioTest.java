@@ -24,6 +24,7 @@ import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -145,6 +146,7 @@ class CommitScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyLiveFullReplicaLearnsOfAGroupWhoseHighestBallotBelongsToAWitness(boolean isRead) {
+        script.addRule(LinkRule.emptyLogPages());
         String groupId = "unknown-to-b";
         Runnable heal = script.isolateSites(B, E);
         script.runFor(LEASE_NANOS);
@@ -166,6 +168,7 @@ class CommitScenarioTest {
 
     @Test
     void burstOfCallsThatNoSiteCanLeadSendsOneQuery() {
+        script.addRule(LinkRule.emptyLogPages());
         String groupId = "unknown-to-b";
         Runnable heal = script.isolateSites(B, E);
         script.runFor(LEASE_NANOS);

@@ -132,6 +132,7 @@ class MembershipScenarioTest {
 
     @Test
     void newMemberListsACopiedCommitToAReaderThatMissedIt() {
+        script.addRule(LinkRule.emptyLogPages());
         script.makeReader(GROUP_ID, B);
         Runnable heal = script.isolateSites(B, E);
         script.commitWrite(A);

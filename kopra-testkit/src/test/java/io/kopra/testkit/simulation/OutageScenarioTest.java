@@ -87,6 +87,7 @@ class OutageScenarioTest {
 
     @Test
     void returningSiteHearsOfMissedWritesFromTheLeaderAloneAndCatchesUpWithoutIt() {
+        script.addRule(LinkRule.emptyLogPages());
         List<String> groupIds = ScriptedCluster.listGroupIds(100);
         script.createGroups(groupIds);
         script.runFor(2 * LEASE_NANOS);
@@ -130,6 +131,7 @@ class OutageScenarioTest {
 
     @Test
     void returningSiteReadsLocallyBeforeItHasReadItsBacklog() {
+        script.addRule(LinkRule.emptyLogPages());
         List<String> groupIds = ScriptedCluster.listGroupIds(50);
         script.createGroups(groupIds);
         script.runFor(2 * LEASE_NANOS);
@@ -153,6 +155,7 @@ class OutageScenarioTest {
 
     @Test
     void writeToAGroupThatTheReturningSiteLacksNeedsNoFetch() {
+        script.addRule(LinkRule.emptyLogPages());
         Runnable heal = script.isolateSites(C);
         script.commitWrites(A, List.of(GROUP_ID), 3);
         script.runFor(2 * LEASE_NANOS);
@@ -175,6 +178,7 @@ class OutageScenarioTest {
 
     @Test
     void backlogListsAGroupOnceInEachOutage() {
+        script.addRule(LinkRule.emptyLogPages());
         for (int outage = 1; outage <= 2; outage++) {
             Runnable heal = script.isolateSites(B);
             script.runFor(2 * LEASE_NANOS);
@@ -192,6 +196,7 @@ class OutageScenarioTest {
 
     @Test
     void acceptWithoutEntriesDoesNotStandForTheWritesThatFollowIt() {
+        script.addRule(LinkRule.emptyLogPages());
         Runnable heal = script.isolateSites(B);
         script.getMachine(A).cutPower().run();
         script.runFor(3 * LEASE_NANOS);
@@ -281,6 +286,7 @@ class OutageScenarioTest {
 
     /** Site C is connected again, but does not learn what it has missed. */
     private List<String> createGroupsThatLagAtC() {
+        script.addRule(LinkRule.emptyLogPages());
         List<String> groupIds = ScriptedCluster.listGroupIds(30);
         script.createGroups(groupIds);
         Runnable heal = script.isolateSites(C);

@@ -1,5 +1,10 @@
 package io.kopra.testkit.simulation.cluster;
 
+import com.google.protobuf.ByteString;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.LogPage;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.wire.Compression;
 import java.util.List;
 import java.util.function.BiPredicate;
 
@@ -13,6 +18,21 @@ public interface LinkRule {
             if (isCut.test(transmission.getSender(), transmission.getReceiver())) {
                 transmission.dropFrame();
             }
+        };
+    }
+
+    /** Returns a rule that empties each page of a log stream, so that a returning node must repair every group by itself. */
+    static LinkRule emptyLogPages() {
+        ByteString emptyPage =
+                Compression.compressBytes(LogPage.getDefaultInstance().toByteString());
+        return transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            for (NodeMessage.Builder message : frame.getNodeMessagesBuilderList()) {
+                if (message.getCatchUp().hasPage()) {
+                    message.getCatchUpBuilder().setPage(emptyPage);
+                }
+            }
+            transmission.replaceFrame(frame.build());
         };
     }
 

@@ -1,0 +1,98 @@
+package io.kopra.core.catchup;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.model.Placements;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.GroupLog;
+import io.kopra.core.proto.LogCursor;
+import io.kopra.core.proto.LogPage;
+import io.kopra.core.proto.LogPageQuery;
+import io.kopra.core.proto.Placement;
+import io.kopra.core.replica.ReplicaCodec;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.replica.StoredEntries;
+import io.kopra.core.replica.WorkKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads retained entries and applied positions from the store of the node at {@code site}. The store has only what is
+ * durable, and may be behind the replicas on the heap. Each method blocks.
+ */
+record LogPageReader(StoreSnapshot snapshot, int site) {
+    /** Bounds the time that one page takes on the event loop of the receiver, and then of each voter. */
+    static final int MAX_PAGE_GROUPS = 128;
+
+    /** Returns the page at the query's cursor, of the shards below {@code endShard}. */
+    LogPage readPage(LogPageQuery query, int endShard, int receiverSite) {
+        LogCursor cursor = query.getCursor();
+        List<ByteString> groupKeys = listRetainingGroups(cursor.getGroupKey(), endShard);
+        LogPage.Builder page = LogPage.newBuilder();
+        long freeBytes = query.getMaxBytes();
+        for (int index = 0; index < groupKeys.size(); index++) {
+            ByteString groupKey = groupKeys.get(index);
+            if (index == MAX_PAGE_GROUPS || freeBytes <= 0) {
+                return page.setNextCursor(LogCursor.newBuilder().setGroupKey(groupKey))
+                        .build();
+            }
+            GroupHeader header = ReplicaCodec.loadHeader(snapshot, groupKey);
+            Placement placement = header.getState().getPlacement();
+            if (!Placements.isRowSite(placement, receiverSite)) {
+                continue;
+            }
+            long position = Math.max(
+                    header.getStablePosition(), groupKey.equals(cursor.getGroupKey()) ? cursor.getPosition() : 0);
+            GroupLog.Builder log = GroupLog.newBuilder()
+                    .setGroupId(StoreKeys.parseGroupId(groupKey))
+                    .setFirstPosition(position + 1)
+                    .setPromisedBallot(ReplicaCodec.getPromisedBallot(header))
+                    .setRowSites(Placements.getRowSites(placement))
+                    .setAppliedPosition(getAppliedPosition(header))
+                    .setCommitPosition(header.getCommitPosition());
+            StoredEntries entries = StoredEntries.fromHeader(header);
+            while (position < header.getCommitPosition() && freeBytes > 0) {
+                Entry entry = entries.loadEntry(snapshot, groupKey, ++position);
+                if (entry.getSerializedSize() > query.getMaxBytes()) {
+                    position = header.getCommitPosition();
+                } else {
+                    log.addEntries(entry);
+                }
+                freeBytes -= entry.getSerializedSize();
+            }
+            page.addLogs(log);
+            if (position < header.getCommitPosition()) {
+                return page.setNextCursor(
+                                LogCursor.newBuilder().setGroupKey(groupKey).setPosition(position))
+                        .build();
+            }
+        }
+        return page.build();
+    }
+
+    /** Returns the position of the group's rows if this site is a full replica there, and otherwise 0. */
+    long readAppliedPosition(ByteString groupKey) {
+        return getAppliedPosition(ReplicaCodec.loadHeader(snapshot, groupKey));
+    }
+
+    private long getAppliedPosition(GroupHeader header) {
+        return !header.getLacksRows() && Placements.isRowSite(header.getState().getPlacement(), site)
+                ? header.getCommitPosition()
+                : 0;
+    }
+
+    /** Returns one key more than a page can have, if there are so many. */
+    private List<ByteString> listRetainingGroups(ByteString firstGroupKey, int endShard) {
+        List<ByteString> groupKeys = new ArrayList<>();
+        snapshot.scanRange(
+                Table.METADATA,
+                StoreKeys.createWorkKey(WorkKind.RETAINED, firstGroupKey),
+                StoreKeys.createWorkKey(WorkKind.RETAINED, StoreKeys.createShardKey(endShard)),
+                false,
+                (workKey, _) ->
+                        groupKeys.add(StoreKeys.parseWorkGroupKey(workKey)) && groupKeys.size() <= MAX_PAGE_GROUPS);
+        return groupKeys;
+    }
+}

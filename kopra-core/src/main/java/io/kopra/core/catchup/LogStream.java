@@ -1,0 +1,245 @@
+package io.kopra.core.catchup;
+
+import com.google.protobuf.ByteString;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Standby;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.LogCursor;
+import io.kopra.core.proto.LogPage;
+import io.kopra.core.proto.LogPageQuery;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.ShardTerms;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.Compression;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the entries that the peers retain for this node, in shard order, and ends the {@link Standby} of each shard that
+ * has caught up. No guarantee depends on it: the change lists name whatever it omits (journal/log-stream.md).
+ */
+public final class LogStream {
+    private static final int MIN_WINDOW = 4;
+    private static final int MAX_WINDOW = 64;
+    private static final int MAX_PAGE_BYTES = 256 << 10;
+
+    /** After so many consecutive timeouts, a slice is left to the repair of single groups. */
+    private static final int MAX_TIMEOUT_COUNT = 3;
+
+    /** The progress through one slice, which has one page in flight at a time. */
+    private static final class Transfer {
+        final ShardSlice slice;
+
+        /** Null once the slice has caught up. */
+        @Nullable
+        LogCursor cursor;
+
+        int sourceIndex;
+        int timeoutCount;
+        int pageCount;
+
+        Transfer(ShardSlice slice, int sourceIndex) {
+            this.slice = slice;
+            this.sourceIndex = sourceIndex;
+            cursor = LogCursor.newBuilder()
+                    .setGroupKey(StoreKeys.createShardKey(slice.firstShard()))
+                    .build();
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final ShardTerms terms;
+    private final Standby standby;
+    private final RepairPacer pacer;
+    private final CatchUpQueries queries;
+    private final LogPageApplier applier;
+    private final int maxPageBytes;
+
+    /** In shard order, from the first unfinished one. */
+    private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
+
+    /** The transfers that wait for the pacer. */
+    private final Queue<Transfer> waitingTransfers =
+            new PriorityQueue<>(Comparator.comparingInt(transfer -> transfer.slice.firstShard()));
+
+    private long standbyStartCount;
+    private long shardMapVersion;
+    private int nextShard;
+    private int transferCount;
+
+    /** Doubles while slices fit in one page, so that a short outage takes few queries. */
+    private int sliceShardCount = 1;
+
+    private int window = MIN_WINDOW;
+    private int inFlightCount;
+    private double lastPageCost;
+
+    public LogStream(
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            Standby standby,
+            RepairPacer pacer,
+            CatchUpQueries queries,
+            LogPageApplier applier) {
+        this.runtime = runtime;
+        this.topology = localVoter.topology();
+        this.terms = localVoter.terms();
+        this.standby = standby;
+        this.pacer = pacer;
+        this.queries = queries;
+        this.applier = applier;
+        // A page ends after the entry that fills it, so it can have twice this size.
+        maxPageBytes =
+                (int) Math.min(MAX_PAGE_BYTES, runtime.settings().capacity().maxBufferedBytes() / (2 * MAX_WINDOW));
+    }
+
+    boolean isRunning() {
+        return standby.getShardCount() > 0;
+    }
+
+    /** Called once per tick. */
+    void expireQueries() {
+        queries.expireQueries();
+    }
+
+    /** Requests as many pages as the pacer and the window allow. */
+    void requestPages() {
+        restartIfOutdated();
+        // A node that has just started takes each peer to be responsive.
+        if (topology.getPeers().stream()
+                .anyMatch(peer -> peer.isResponsive() && peer.getLastHeartbeat().getSentNanos() == 0)) {
+            return;
+        }
+        while (inFlightCount < window
+                && pacer.hasBackgroundCredit()
+                && (!waitingTransfers.isEmpty() || tryAddTransfer())) {
+            requestPage(waitingTransfers.remove());
+        }
+        while (!transfers.isEmpty() && transfers.element().cursor == null) {
+            transfers.remove();
+        }
+        standby.activateShards(
+                transfers.isEmpty() ? nextShard : transfers.element().slice.firstShard());
+    }
+
+    /** Drops the transfers after another outage, or a change of the shard map. */
+    private void restartIfOutdated() {
+        if (standbyStartCount != standby.getStartCount()
+                || shardMapVersion != topology.getShardMap().getVersion()) {
+            standbyStartCount = standby.getStartCount();
+            shardMapVersion = topology.getShardMap().getVersion();
+            transfers.forEach(transfer -> transfer.cursor = null);
+            transfers.clear();
+            waitingTransfers.clear();
+            nextShard = standby.getFirstShard();
+            sliceShardCount = 1;
+            window = MIN_WINDOW;
+        }
+    }
+
+    private boolean tryAddTransfer() {
+        int shardCount = topology.getShardMap().getShardsCount();
+        while (nextShard < shardCount) {
+            int firstShard = nextShard++;
+            VoterSet voters = topology.findVotersIfVoting(firstShard);
+            if (voters != null) {
+                while (nextShard < Math.min(shardCount, firstShard + sliceShardCount)
+                        && voters.equals(topology.findVotersIfVoting(nextShard))) {
+                    nextShard++;
+                }
+                transfers.add(new Transfer(new ShardSlice(firstShard, nextShard, voters), transferCount++));
+                return waitingTransfers.add(transfers.getLast());
+            }
+        }
+        return false;
+    }
+
+    private void requestPage(Transfer transfer) {
+        List<Peer> sources = listSources(transfer.slice);
+        LogCursor cursor = transfer.cursor;
+        if (cursor == null || sources.isEmpty()) {
+            transfer.cursor = null;
+            return;
+        }
+        Peer source = sources.get(Math.floorMod(transfer.sourceIndex, sources.size()));
+        LogPageQuery.Builder query = LogPageQuery.newBuilder().setCursor(cursor).setMaxBytes(maxPageBytes);
+        inFlightCount++;
+        double estimatedCost = lastPageCost;
+        pacer.chargeCost(estimatedCost);
+        queries.sendQuery(source, transfer.slice.createQuery().setPageQuery(query), reply -> {
+            if (reply == null) {
+                window = Math.max(MIN_WINDOW, window / 2);
+                transfer.sourceIndex++;
+                finishPage(transfer, ++transfer.timeoutCount < MAX_TIMEOUT_COUNT ? cursor : null);
+            } else {
+                runtime.environment()
+                        .workers()
+                        .submitJob(
+                                () -> decodePage(reply.getPage()),
+                                page -> applyPage(transfer, source, page, estimatedCost));
+            }
+        });
+    }
+
+    /** Avoids the peers that are catching up themselves, and then the successor, which has the most live traffic. */
+    private List<Peer> listSources(ShardSlice slice) {
+        int laterShardCount = topology.getShardMap().getShardsCount() - slice.endShard();
+        int successorSite = terms.getHolderSite(slice.firstShard(), topology.getSite());
+        List<Peer> caughtUpPeers = preferPeers(
+                slice.listAvailablePeers(), peer -> peer.getLastHeartbeat().getStandbyShardCount() <= laterShardCount);
+        return preferPeers(caughtUpPeers, peer -> peer.getSite() != successorSite);
+    }
+
+    private static List<Peer> preferPeers(List<Peer> peers, Predicate<Peer> isPreferred) {
+        return peers.stream().anyMatch(isPreferred)
+                ? peers.stream().filter(isPreferred).toList()
+                : peers;
+    }
+
+    private static LogPage decodePage(ByteString compressedPage) {
+        LogPage page = StoredMessages.parseMessage(LogPage.parser(), Compression.decompressBytes(compressedPage));
+        var _ = page.getSerializedSize(); // Each entry caches its size, which the event loop needs for the WAL.
+        return page;
+    }
+
+    private void applyPage(Transfer transfer, Peer source, LogPage page, double estimatedCost) {
+        lastPageCost = page.getLogsList().stream()
+                .mapToDouble(log -> RepairPacer.computeCost(log.getEntriesCount()))
+                .sum();
+        pacer.chargeCost(lastPageCost - estimatedCost);
+        window = Math.min(MAX_WINDOW, window + 1);
+        transfer.timeoutCount = 0;
+        int shardCount = transfer.slice.endShard() - transfer.slice.firstShard();
+        if (page.hasNextCursor()) {
+            sliceShardCount = Math.max(1, shardCount / 2);
+        } else if (transfer.pageCount == 0) {
+            sliceShardCount = Math.max(sliceShardCount, 2 * shardCount);
+        }
+        transfer.pageCount++;
+        applier.applyLogs(
+                transfer.slice,
+                source.getSite(),
+                page.getLogsList(),
+                pacer.getRate()::recordDelay,
+                () -> finishPage(transfer, page.hasNextCursor() ? page.getNextCursor() : null));
+    }
+
+    private void finishPage(Transfer transfer, @Nullable LogCursor nextCursor) {
+        inFlightCount--;
+        if (transfer.cursor != null) {
+            transfer.cursor = nextCursor;
+            if (nextCursor != null) {
+                waitingTransfers.add(transfer);
+            }
+        }
+    }
+}

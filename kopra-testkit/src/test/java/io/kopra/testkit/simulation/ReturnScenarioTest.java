@@ -1,0 +1,226 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Shards;
+import io.kopra.core.proto.CatchUpMessage;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.testkit.simulation.workload.Action;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which a returning site streams the entries that it has missed, and takes its shards back one by one. */
+class ReturnScenarioTest {
+    private static final int SHARD_COUNT = 4;
+    private static final int LAST_SHARD = SHARD_COUNT - 1;
+
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+    private final List<String> groupIds = ScriptedCluster.listGroupIds(24);
+
+    @BeforeEach
+    void createGroups() {
+        script.createGroups(groupIds);
+    }
+
+    @Test
+    void streamRepairsAndRetiresEveryGroupWithoutAMessageAboutIt() {
+        Runnable heal = writeDuringOutage(C);
+        script.sentMessages.clear();
+        heal.run();
+        awaitStandbyShards(C, 0);
+        script.runFor(ROUND_TRIP_NANOS);
+
+        assertThat(script.getCounter(C, "streamed_groups")).isEqualTo(groupIds.size());
+        assertThat(script.sentMessages)
+                .noneMatch(sent -> groupIds.contains(sent.body().groupId()));
+        assertThat(List.of(A, B, C, D, E)).allMatch(site -> countRetainingGroups(site) == 0);
+        script.auditCluster();
+    }
+
+    @Test
+    void longLogSpansPagesAndAnOversizedEntryIsFetched() {
+        Runnable heal = script.isolateSites(C);
+        for (int payloadBytes : List.of(5_000, 5_000, 5_000, 5_000, 5_000, 70_000, 5_000)) {
+            Action action = script.testbed.registry().createAction(null, List.of(), List.of(), payloadBytes, 0);
+            script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
+        }
+        script.runFor(2 * LEASE_NANOS);
+        Runnable releaseFetches = script.dropMessages(sent -> sent.message().hasFetch());
+        heal.run();
+        awaitStandbyShards(C, 0);
+
+        assertThat(script.getCounter(C, "learned_entries")).isEqualTo(5);
+        releaseFetches.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void siteVotesOnlyInTheShardsThatHaveCaughtUp() {
+        returnWithoutLastShard(B);
+        script.sentMessages.clear();
+
+        assertThat(script.commitWrites(A, groupIds, 1)).isLessThan(2 * ROUND_TRIP_NANOS);
+        assertThat(script.sentMessages.stream()
+                        .filter(sent -> sent.receiverSite() == B && sent.isAccept())
+                        .map(sent -> sent.body().groupId()))
+                .hasSameElementsAs(listGroups(false));
+        assertThat(script.getCounter(B, "fetches")).isZero();
+        script.auditCluster();
+    }
+
+    @Test
+    void homeLeadsOnlyInTheShardsThatHaveCaughtUp() {
+        returnWithoutLastShard(A);
+        script.runFor(LEASE_NANOS * 3 / 2);
+        long electionCount = script.getCounter(A, "elections");
+        script.commitWrites(A, groupIds, 1);
+
+        assertThat(groupIds)
+                .filteredOn(groupId -> script.describeReplica(groupId, A).getIsLeader())
+                .isEqualTo(listGroups(false));
+        assertThat(script.getCounter(A, "elections")).isEqualTo(electionCount);
+        assertThat(script.getCounter(A, "fetches")).isZero();
+        assertThat(script.readCount(listGroups(true).getFirst(), A)).isEqualTo(3);
+        script.auditCluster();
+    }
+
+    @Test
+    void standbySiteVotesAtOnceIfTheMajorityNeedsIt() {
+        returnWithoutLastShard(C);
+        Runnable heal = script.isolateSites(D, E);
+        script.runFor(LEASE_NANOS);
+
+        assertThat(script.getMachine(C).getStatus().getStandbyShardCount()).isOne();
+        assertThat(script.commitWrites(A, listGroups(true), 1)).isLessThan(LEASE_NANOS / 5);
+        heal.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void entriesStayRetainedUntilTheLastFullSiteHasStreamedThem() {
+        Runnable healB = script.isolateSites(B);
+        writeDuringOutage(C).run();
+        awaitStandbyShards(C, 0);
+        assertThat(countRetainingGroups(D)).isEqualTo(groupIds.size());
+
+        healB.run();
+        awaitStandbyShards(B, 0);
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(countRetainingGroups(D)).isZero();
+        script.auditCluster();
+    }
+
+    @Test
+    void reportOfAFullSiteThatIsStillBehindRetiresNothing() {
+        Runnable healB = script.isolateSites(B);
+        Runnable healC = writeDuringOutage(C);
+        Runnable freeSpace = script.getHardware(B).fullDisk.addHold();
+        healB.run();
+        script.runFor(LEASE_NANOS);
+        healC.run();
+        awaitStandbyShards(C, 0);
+        script.runFor(LEASE_NANOS);
+
+        assertThat(script.getCounter(B, "streamed_groups")).isZero();
+        assertThat(countRetainingGroups(D)).isEqualTo(groupIds.size());
+        freeSpace.run();
+        script.auditCluster();
+        assertThat(script.getCounter(B, "streamed_groups")).isEqualTo(groupIds.size());
+    }
+
+    @Test
+    void entriesThatAreNotDurableAtTheReturningSiteAreNotRetired() {
+        writeDuringOutage(C).run();
+        script.runUntil(() -> script.getCounter(C, "streamed_groups") > 0);
+        Runnable resumeSync = script.getHardware(C).hungSync.addHold();
+        script.runFor(2 * ROUND_TRIP_NANOS);
+
+        assertThat(countRetainingGroups(D)).isEqualTo(groupIds.size());
+        script.getMachine(C).cutPower().run();
+        resumeSync.run();
+        script.auditCluster();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, C, D})
+    void powerLossDuringTheStreamCostsNoSnapshot(int site) {
+        writeDuringOutage(C).run();
+        script.runUntil(() -> script.getCounter(C, "streamed_groups") > groupIds.size() / 3);
+        script.getMachine(site).cutPower().run();
+        script.commitWrites(B, groupIds, 1);
+
+        script.auditCluster();
+        assertThat(script.getCounter(C, "installed_snapshots")).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PAGE", "APPLIED_REPLY", "STABLE_NOTICE"})
+    void siteReturnsAlthoughEveryMessageOfOneKindIsLost(CatchUpMessage.KindCase kind) {
+        Runnable heal = writeDuringOutage(C);
+        dropStreamMessages(message -> message.getKindCase() == kind);
+        heal.run();
+
+        awaitStandbyShards(C, 0);
+        script.auditCluster();
+    }
+
+    /** Commits two writes to each group while {@code site} is cut off, and returns the action that heals it. */
+    private Runnable writeDuringOutage(int site) {
+        Runnable heal = script.isolateSites(site);
+        script.runFor(2 * LEASE_NANOS);
+        script.commitWrites(D, groupIds, 2);
+        script.runFor(2 * LEASE_NANOS);
+        return heal;
+    }
+
+    /** The last shard stays on standby for three lease durations, until its queries have timed out. */
+    private void returnWithoutLastShard(int site) {
+        Runnable heal = writeDuringOutage(site);
+        dropStreamMessages(message -> message.hasPageQuery() && message.getFirstShard() == LAST_SHARD);
+        heal.run();
+        awaitStandbyShards(site, 1);
+        script.runFor(LEASE_NANOS / 4);
+    }
+
+    private void dropStreamMessages(Predicate<CatchUpMessage> isDropped) {
+        script.addRule(transmission -> {
+            List<NodeMessage> keptMessages = transmission.getFrame().getNodeMessagesList().stream()
+                    .filter(message -> !isDropped.test(message.getCatchUp()))
+                    .toList();
+            transmission.replaceFrame(transmission.getFrame().toBuilder()
+                    .clearNodeMessages()
+                    .addAllNodeMessages(keptMessages)
+                    .build());
+        });
+    }
+
+    private void awaitStandbyShards(int site, int shardCount) {
+        script.runUntil(() -> script.getMachine(site).getStatus().getStandbyShardCount() == shardCount);
+    }
+
+    private List<String> listGroups(boolean isInLastShard) {
+        return groupIds.stream()
+                .filter(groupId -> (Shards.computeShard(groupId, SHARD_COUNT) == LAST_SHARD) == isInLastShard)
+                .toList();
+    }
+
+    private long countRetainingGroups(int site) {
+        return groupIds.stream()
+                .map(groupId -> script.describeReplica(groupId, site))
+                .filter(replica -> replica.getStablePosition() < replica.getCommitPosition())
+                .count();
+    }
+}

@@ -20,7 +20,6 @@ public final class DataDirectory implements Closeable {
     private static final String FORMAT_FILE = "FORMAT";
     private static final String FORMAT = "kopra-data 2";
 
-    /** Opening a directory of this format raises it to {@link #FORMAT}, so that older builds refuse it from then on. */
     private static final String PREVIOUS_FORMAT = "kopra-data 1";
 
     private static final int MAX_FORMAT_BYTES = 100;
@@ -61,11 +60,11 @@ public final class DataDirectory implements Closeable {
         }
         Path realPath = DurableFiles.createDirectories(path.toAbsolutePath(), OWNER_ONLY)
                 .toRealPath();
-        boolean isCurrentFormat = checkFormat(realPath);
+        checkFormat(realPath);
         DataDirectory directory = lockDirectory(realPath);
         try {
-            if (!isCurrentFormat) {
-                DurableFiles.replaceFile(realPath, FORMAT_FILE, (FORMAT + "\n").getBytes(UTF_8));
+            if (!Files.exists(realPath.resolve(FORMAT_FILE))) {
+                directory.writeCurrentFormat();
             }
             directory.finishSettingAside();
             return directory;
@@ -73,6 +72,15 @@ public final class DataDirectory implements Closeable {
             directory.close();
             throw e;
         }
+    }
+
+    boolean hasCurrentFormat() throws IOException {
+        return checkFormat(path);
+    }
+
+    /** Older builds refuse the directory from then on. */
+    void writeCurrentFormat() throws IOException {
+        DurableFiles.replaceFile(path, FORMAT_FILE, (FORMAT + "\n").getBytes(UTF_8));
     }
 
     /** Returns whether the directory has the current format, rather than none or the previous one. */

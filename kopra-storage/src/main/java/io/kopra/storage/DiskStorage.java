@@ -16,12 +16,16 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The production storage: a WAL and a {@link GroupStore} in a {@link DataDirectory}. */
 public final class DiskStorage implements Storage, Closeable {
     private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** About twice the time of one step of a checkpoint. */
+    private static final Duration CHECKPOINT_PAUSE = Duration.ofMillis(10);
 
     /** These threads mostly wait for the disk, so their number does not follow the processor count. */
     private static final int REPLAY_THREAD_COUNT = 16;
@@ -122,7 +126,7 @@ public final class DiskStorage implements Storage, Closeable {
 
     private void runCheckpoints() throws IOException, InterruptedException {
         while (pipeline.isRunning()) {
-            store.groups().runMaintenance(isDiskFull());
+            store.groups().runMaintenance(isDiskFull(), () -> LockSupport.parkNanos(CHECKPOINT_PAUSE.toNanos()));
             store.index().closeIdleIterators();
             ballast.restoreIfPossible(diskSpace.getFreeBytes());
             store.groups().awaitMaintenance(CHECKPOINT_POLL_INTERVAL);

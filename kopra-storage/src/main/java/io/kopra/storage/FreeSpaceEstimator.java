@@ -28,13 +28,13 @@ final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
         long freeBytes = disk.getUsableSpace() - liveBytes;
         // A running compaction has taken part of its space already. Listing the files matters only near the limit.
         if (freeBytes / 2 < reserveBytes) {
-            freeBytes += Math.clamp(measureDirectoryBytes() - liveBytes, 0, liveBytes);
+            freeBytes += Math.clamp(measureDirectoryBytes(storeDirectory) - liveBytes, 0, liveBytes);
         }
         return Math.max(0, freeBytes);
     }
 
     /** A file that is deleted after the listing has length 0. So has the directory while no file descriptor is free. */
-    private long measureDirectoryBytes() {
+    static long measureDirectoryBytes(Path storeDirectory) {
         File[] files = storeDirectory.toFile().listFiles();
         return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }

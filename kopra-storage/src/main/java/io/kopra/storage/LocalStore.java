@@ -7,6 +7,7 @@ import io.kopra.storage.groupstore.StoreResources;
 import io.kopra.storage.groupstore.StoreStatistics;
 import io.kopra.storage.rocks.RocksIndex;
 import io.kopra.storage.rocks.RocksLibrary;
+import io.kopra.storage.rocks.RowMigration;
 import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,6 +22,15 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     /** Opens or creates the store, and migrates one of format 1, which may take long. */
     static LocalStore open(DataDirectory directory, long memoryBytes, Consumer<Throwable> readFailureListener)
             throws IOException {
+        if (!directory.hasCurrentFormat()) {
+            // Opening the index adds column families, so a refusal must come first for the previous release to still
+            // work.
+            RowMigration.checkSpace(
+                    FreeSpaceEstimator.measureDirectoryBytes(directory.createStoreDirectory()),
+                    0,
+                    directory.getPath().toFile().getUsableSpace());
+            directory.writeCurrentFormat();
+        }
         RocksLibrary.loadLibrary(directory.getPath());
         long indexMemoryBytes = (long) (memoryBytes * INDEX_MEMORY_FRACTION);
         Path pagesPath = directory.createPagesDirectory();

@@ -45,13 +45,6 @@ class DataDirectoryTest {
     }
 
     @Test
-    void raisesPreviousFormat() throws IOException {
-        Files.writeString(path.resolve("FORMAT"), "kopra-data 1\n");
-        DataDirectory.open(path).close();
-        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 2");
-    }
-
-    @Test
     void completesInterruptedFirstStart() throws IOException {
         Files.createFile(path.resolve("LOCK"));
         Files.writeString(path.resolve("FORMAT.tmp"), "kop");

@@ -19,6 +19,7 @@ import io.kopra.storage.rocks.RocksIndex;
 import io.kopra.storage.rocks.RocksLibrary;
 import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -230,6 +231,27 @@ class LocalStoreTest {
         }
         assertThat(crashCount).isGreaterThan(5);
         assertThat(listStoreFiles(".blob")).isEmpty();
+    }
+
+    @Test
+    void raisesFormatOnlyIfTheMigrationHasSpace() throws Exception {
+        writeFormat1Store(new SplittableRandom(1));
+        Path formatFile = Files.writeString(path.resolve("FORMAT"), "kopra-data 1\n");
+        Path sparseFile = directory.createStoreDirectory().resolve("sparse");
+        try (RandomAccessFile file = new RandomAccessFile(sparseFile.toFile(), "rw")) {
+            file.setLength(path.toFile().getTotalSpace());
+        }
+        List<Path> expectedFiles = listStoreFiles("");
+        directory.close();
+        directory = DataDirectory.open(path);
+
+        assertThatThrownBy(this::openStore).hasMessageContaining("MiB of free disk space");
+        assertThat(formatFile).hasContent("kopra-data 1");
+        assertThat(listStoreFiles("")).hasSameElementsAs(expectedFiles);
+
+        Files.delete(sparseFile);
+        openStore().close();
+        assertThat(formatFile).hasContent("kopra-data 2");
     }
 
     @Test

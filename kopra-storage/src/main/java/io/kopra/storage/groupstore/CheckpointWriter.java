@@ -11,7 +11,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,12 @@ final class CheckpointWriter {
     private static final int MIN_TASK_COUNT = 256;
     private static final int MAX_HELPER_COUNT = 7;
 
+    /** Helpers join when the next memtable is fuller than the checkpoint is complete, by this fraction. */
+    private static final double MAX_LAG_FRACTION = 0.1;
+
+    /** The checkpoint pauses while it is on course to end before the next memtable is this full. */
+    private static final double PACED_FILL_FRACTION = 0.5;
+
     private interface Task {
         void runTask(GroupWriter writer) throws IOException;
     }
@@ -33,6 +38,7 @@ final class CheckpointWriter {
     private final RootIndex roots;
     private final Checkpoint previous;
     private final Memtable memtable;
+    private final Memtable nextMemtable;
     private final Memtable victimKeys;
     private final CheckpointOutput output;
     private final List<Task> tasks = new ArrayList<>();
@@ -53,6 +59,7 @@ final class CheckpointWriter {
         this.roots = roots;
         this.previous = generation.checkpoint();
         this.memtable = Objects.requireNonNull(generation.frozen());
+        this.nextMemtable = generation.active();
         this.victimKeys = victimKeys;
         this.output = output;
     }
@@ -60,14 +67,19 @@ final class CheckpointWriter {
     /**
      * Returns when the segments are durable and the batch is complete. No thread is running when it throws.
      *
-     * @param isBehind is given the finished fraction of the work
+     * @param pauseAction spreads the work over time, so that it takes neither a whole core nor the disk from the commits
      */
-    void writeCheckpoint(Executor helperExecutor, DoublePredicate isBehind) throws IOException {
+    void writeCheckpoint(Executor helperExecutor, Runnable pauseAction) throws IOException {
         planTasks();
-        runTasks(() -> {
-            if (isBehind.test(getProgress()) && helperPermits.tryAcquire()) {
+        runTasks(_ -> {
+            double fillFraction = (double) nextMemtable.getPublishedBytes() / settings.memtableBytes();
+            if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) {
+                if (output.deltaSegments().syncStep() || output.treeSegments().syncStep()) {
+                    pauseAction.run();
+                }
+            } else if (fillFraction > getProgress() + MAX_LAG_FRACTION && helperPermits.tryAcquire()) {
                 helperExecutor.execute(() -> {
-                    runTasks(() -> {});
+                    runTasks(_ -> {});
                     helperPermits.release();
                 });
             }
@@ -130,7 +142,7 @@ final class CheckpointWriter {
         }
     }
 
-    private void runTasks(Runnable beforeTask) {
+    private void runTasks(Task beforeTask) {
         try {
             PageWriter pageWriter = new PageWriter(reader, output);
             pageWriters.add(pageWriter);
@@ -138,7 +150,7 @@ final class CheckpointWriter {
             for (int index = nextTaskIndex.getAndIncrement();
                     index < tasks.size() && firstFailure.get() == null;
                     index = nextTaskIndex.getAndIncrement()) {
-                beforeTask.run();
+                beforeTask.runTask(writer);
                 tasks.get(index).runTask(writer);
             }
         } catch (IOException | RuntimeException | Error e) {

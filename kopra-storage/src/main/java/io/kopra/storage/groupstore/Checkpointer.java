@@ -23,8 +23,11 @@ import java.util.stream.Collectors;
 final class Checkpointer {
     private static final int MAX_WRITE_BUFFER_BYTES = 256 << 10;
 
-    /** Helpers join when the next memtable is fuller than the checkpoint is complete, by this fraction. */
-    private static final double MAX_LAG_FRACTION = 0.1;
+    /** Bounds the memory of reading ahead. */
+    private static final int MAX_READ_AHEAD_COUNT = 64;
+
+    /** The live pages of an emptier victim are too far apart to share a read. */
+    private static final double MIN_READ_AHEAD_LIVE_FRACTION = 0.15;
 
     private final GroupStoreSettings settings;
     private final StoreResources resources;
@@ -75,12 +78,17 @@ final class Checkpointer {
      *
      * @throws DiskFullException after undoing its work
      */
-    void writeCheckpoint(StoreProgress progress, CleaningPolicy.Plan plan) throws IOException {
+    void writeCheckpoint(StoreProgress progress, CleaningPolicy.Plan plan, Runnable pauseAction) throws IOException {
         MemtableMemory keyMemory = new MemtableMemory(resources.memory(), settings.memtableBytes());
         Memtable victimKeys = new Memtable(keyMemory, plan.victims().isEmpty() ? 0 : settings.memtableBytes());
         try (IndexStore.Batch batch = resources.index().startBatch()) {
             List<Segment> victims = collectVictimKeys(plan.victims(), victimKeys);
             keyMemory.freeBlocks();
+            victims.stream()
+                    .filter(victim ->
+                            victim.usage.liveBytes() > MIN_READ_AHEAD_LIVE_FRACTION * victim.usage.pageBytes())
+                    .limit(MAX_READ_AHEAD_COUNT)
+                    .forEach(victim -> victim.setReadAhead(true));
             Generation generation = generations.getCurrent();
             int number = generation.checkpoint().number() + 1;
             long nowMillis = resources.clock().millis();
@@ -91,10 +99,7 @@ final class Checkpointer {
                     victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
                     plan.foldsEagerly());
             CheckpointWriter writer = new CheckpointWriter(settings, reader, roots, generation, victimKeys, output);
-            writer.writeCheckpoint(
-                    resources.helperExecutor(),
-                    fraction -> generation.active().getPublishedBytes()
-                            > (fraction + MAX_LAG_FRACTION) * settings.memtableBytes());
+            writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
 
             long previousFileBytes = segments.getFileBytes();
@@ -114,6 +119,7 @@ final class Checkpointer {
             segments.discardChanges();
             throw e;
         } finally {
+            plan.victims().forEach(victim -> victim.setReadAhead(false));
             keyMemory.retireBlock(victimKeys.getBlock());
             keyMemory.freeBlocks();
         }

@@ -27,7 +27,7 @@ final class CleaningPolicy {
     /** For one checkpoint. It spreads the rewriting of a store that was loaded at once. */
     private static final int MAX_EXPIRED_COUNT = 2;
 
-    /** Each segment takes a file descriptor. */
+    /** A lightly loaded node would otherwise add two files a minute. */
     private static final int MAX_SMALL_SEGMENT_COUNT = 32;
 
     private static final int SMALL_SEGMENTS_PER_FULL_ONE = 32;

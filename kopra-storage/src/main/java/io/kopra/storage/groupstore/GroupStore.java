@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.util.concurrent.Runnables;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.storage.DataDamageException;
@@ -30,6 +31,7 @@ public final class GroupStore implements OrderedStore, Closeable {
 
     private static final int MEMTABLE_BYTES_PER_SKIP = 32;
     private static final int MEMTABLE_BYTES_PER_ROOT_STRIPE = 128;
+    private static final Runnable NO_PAUSE = Runnables.doNothing();
 
     private final GroupStoreSettings settings;
     private final StoreResources resources;
@@ -69,7 +71,7 @@ public final class GroupStore implements OrderedStore, Closeable {
         this.resources = resources;
         this.appliedProgress = resources.index().readProgress();
         this.frozenProgress = appliedProgress;
-        this.segments = new SegmentSet(resources.segmentDirectory());
+        this.segments = new SegmentSet(resources.segmentDirectory(), OpenSegments.DEFAULT_MAX_COUNT);
         this.memtableMemory =
                 new MemtableMemory(resources.memory(), GroupStoreSettings.computeBlockBytes(settings.memtableBytes()));
         this.cache = new BlockCache(resources.memory(), settings.cacheBytes());
@@ -150,11 +152,20 @@ public final class GroupStore implements OrderedStore, Closeable {
 
     /** Writes a checkpoint if one is due, and frees memory and files. On a full disk it frees space at any cost. */
     public void runMaintenance(boolean isDiskFull) throws IOException {
+        runMaintenance(isDiskFull, NO_PAUSE);
+    }
+
+    /** Also calls {@code pauseAction} between the steps of a checkpoint that is ahead of the writes, unless it is urgent. */
+    public void runMaintenance(boolean isDiskFull, Runnable pauseAction) throws IOException {
         try {
             runExclusively(() -> {
                 segments.deleteOrphans();
                 checkpointer.completeCheckpoints();
-                writeDueCheckpoint(isDiskFull);
+                writeDueCheckpoint(isDiskFull, () -> {
+                    if (!isCheckpointUrgent()) {
+                        pauseAction.run();
+                    }
+                });
             });
         } catch (DiskFullException e) {
             // Writes go on until the next memtable is full, and a later call repeats the checkpoint.
@@ -165,10 +176,10 @@ public final class GroupStore implements OrderedStore, Closeable {
     public void writeCheckpoint() throws IOException {
         runExclusively(() -> {
             if (generations.getCurrent().frozen() != null) {
-                writeFrozenMemtable(CleaningPolicy.Plan.NONE);
+                writeFrozenMemtable(CleaningPolicy.Plan.NONE, NO_PAUSE);
             }
             freezeMemtable();
-            writeFrozenMemtable(CleaningPolicy.Plan.NONE);
+            writeFrozenMemtable(CleaningPolicy.Plan.NONE, NO_PAUSE);
         });
     }
 
@@ -235,6 +246,13 @@ public final class GroupStore implements OrderedStore, Closeable {
         }
     }
 
+    /** Returns whether a thread, the WAL, or scans that keep passing deleted keys wait for the running checkpoint. */
+    private boolean isCheckpointUrgent() {
+        return isFlushRequested
+                || checkpointLock.hasQueuedThreads()
+                || generations.getCurrent().active().getSkippedKeyCount() > SKIPS_PER_CHECKPOINT;
+    }
+
     private boolean isMemtableFull() {
         return generations.getCurrent().active().getPublishedBytes() >= settings.memtableBytes();
     }
@@ -242,13 +260,13 @@ public final class GroupStore implements OrderedStore, Closeable {
     private void replaceFullMemtable() throws IOException {
         if (isMemtableFull()) {
             if (generations.getCurrent().frozen() != null) {
-                writeFrozenMemtable(planCleaning(false));
+                writeFrozenMemtable(planCleaning(false), NO_PAUSE);
             }
             freezeMemtable();
         }
     }
 
-    private void writeDueCheckpoint(boolean isDiskFull) throws IOException {
+    private void writeDueCheckpoint(boolean isDiskFull, Runnable pauseAction) throws IOException {
         if (wasOutOfSpace && !hasElapsed(lastCheckpointMillis, FULL_DISK_INTERVAL)) {
             return;
         }
@@ -261,7 +279,7 @@ public final class GroupStore implements OrderedStore, Closeable {
                 if (generations.getCurrent().frozen() == null) {
                     freezeMemtable();
                 }
-                writeFrozenMemtable(plan);
+                writeFrozenMemtable(plan, isDiskFull || isErasing ? NO_PAUSE : pauseAction);
             }
         }
     }
@@ -305,10 +323,10 @@ public final class GroupStore implements OrderedStore, Closeable {
         }
     }
 
-    private void writeFrozenMemtable(CleaningPolicy.Plan plan) throws IOException {
+    private void writeFrozenMemtable(CleaningPolicy.Plan plan, Runnable pauseAction) throws IOException {
         lastCheckpointMillis = resources.clock().millis();
         wasOutOfSpace = true;
-        checkpointer.writeCheckpoint(frozenProgress, plan);
+        checkpointer.writeCheckpoint(frozenProgress, plan, pauseAction);
         wasOutOfSpace = false;
         checkpointer.completeCheckpoints();
     }

@@ -19,10 +19,13 @@ final class GroupWriter {
     private static final int MIN_ROWS_PER_TOMBSTONE = 3;
 
     /** At most this part of the fold size stays in a delta after a fold. */
-    private static final double MAX_RETAINED_FRACTION = 0.33;
+    private static final double MAX_RETAINED_FRACTION = 0.5;
 
     /** A fold rewrites a leaf for changes of at least this fraction of a page. */
-    private static final double MIN_LEAF_CHANGE_FRACTION = 0.25;
+    private static final double MIN_LEAF_CHANGE_FRACTION = 0.5;
+
+    /** One leaf gets at most this fraction of the remaining room, so that the leaves with the fewest changes get most of it. */
+    private static final double MAX_LEAF_SHARE = 1.0 / 6;
 
     private record DeltaSize(long sizeBytes, long tombstoneCount) {
         DeltaSize addDeltas(List<PageRef> deltas) {
@@ -83,8 +86,10 @@ final class GroupWriter {
         boolean isCompleteFold = tree == null
                 || (foldsEagerly && (hasVictim || total.tombstoneCount() > 0))
                 || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
+        // A delta is not worth writing if one more like it would cause a fold.
+        boolean isNearlyFull = computeWeight(total) + added.sizeBytes() >= foldBytes;
         // A delta has no range tombstones, so a range delete is applied to all deltas and the tree at once.
-        boolean isFold = isCompleteFold || !deletedRanges.isEmpty() || computeWeight(total) >= foldBytes;
+        boolean isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull;
         if (tree != null && tree.level() == 0) {
             boolean mergesAll = mergedCount > 0 && mergedCount == deltas.size();
             isFold |= hasVictim || (mergesAll && tree.pageBytes() <= 2 * total.sizeBytes());
@@ -111,17 +116,21 @@ final class GroupWriter {
 
     /** Keeps changes that are too few to be worth the rewriting of their leaf, for the delta that follows the fold. */
     private boolean tryRetainChanges(RowCursor changes, byte @Nullable [] end) {
-        long maxWeight = Math.min(minLeafWeight, (long) (foldBytes * MAX_RETAINED_FRACTION) - retainedWeight);
+        double maxWeight =
+                Math.min(minLeafWeight, (foldBytes * MAX_RETAINED_FRACTION - retainedWeight) * MAX_LEAF_SHARE);
         byte[] firstKey = changes.copyKey();
-        long weight = computeWeight(measureRows(changes, end, maxWeight));
-        changes.seekKey(firstKey);
-        if (weight >= maxWeight) {
-            return false;
-        }
-        retainedWeight += weight;
+        int previousCount = deltaBuilder.getEntryCount();
+        long weight = 0;
         for (; changes.isBelow(end); changes.advanceRow()) {
+            weight += computeWeight(new DeltaSize(measureRow(changes), changes.isTombstone() ? 1 : 0));
+            if (weight >= maxWeight) {
+                deltaBuilder.truncateEntries(previousCount);
+                changes.seekKey(firstKey);
+                return false;
+            }
             deltaBuilder.addRow(changes);
         }
+        retainedWeight += weight;
         return true;
     }
 
@@ -137,21 +146,21 @@ final class GroupWriter {
         return deltas;
     }
 
+    /** Stops counting at the fold size. */
     private DeltaSize measureWrites(@Nullable MemtableRows writes) {
         RowCursor cursor = writes == null ? noChanges : writes.openCursor(false);
         cursor.seekKey(Keys.EMPTY);
-        return measureRows(cursor, null, foldBytes);
-    }
-
-    /** Consumes the rows below {@code end}, but stops at {@code maxBytes}. */
-    private static DeltaSize measureRows(RowCursor cursor, byte @Nullable [] end, long maxBytes) {
         long sizeBytes = 0;
         int tombstoneCount = 0;
-        for (; cursor.isBelow(end) && sizeBytes < maxBytes; cursor.advanceRow()) {
-            sizeBytes += PageBuilder.ENTRY_OVERHEAD_BYTES + cursor.keyBytes + Math.max(0, cursor.valueBytes);
+        for (; cursor.isValid && sizeBytes < foldBytes; cursor.advanceRow()) {
+            sizeBytes += measureRow(cursor);
             tombstoneCount += cursor.isTombstone() ? 1 : 0;
         }
         return new DeltaSize(sizeBytes, tombstoneCount);
+    }
+
+    private static int measureRow(RowCursor row) {
+        return PageBuilder.ENTRY_OVERHEAD_BYTES + row.keyBytes + Math.max(0, row.valueBytes);
     }
 
     private long computeWeight(DeltaSize size) {

@@ -91,6 +91,12 @@ final class PageBuilder {
         child.encodeRef(ByteBuffer.wrap(values.bytes, offset, PageRef.BYTES));
     }
 
+    /** Keeps only the first {@code count} entries. */
+    void truncateEntries(int count) {
+        tombstones.clear(count, entryCount);
+        entryCount = count;
+    }
+
     PageRef removeOnlyChild() {
         entryCount = 0;
         return getChild(0);

@@ -59,7 +59,9 @@ final class PageWriter {
         if (!isVictim(ref)) {
             return ref;
         }
-        ByteBuffer record = reader.segments().getSegment(ref).readRecord(ref.getOffset(), ref.storedBytes());
+        Segment victim = reader.segments().getSegment(ref);
+        victim.readAhead(ref.getOffset(), ref.storedBytes());
+        ByteBuffer record = victim.readRecord(ref.getOffset(), ref.storedBytes());
         long address = output.treeSegments().appendPage(record, group, firstKey);
         try (PinnedBytes cached = reader.cache().findEntry(ref.address(), false)) {
             if (cached != null) {

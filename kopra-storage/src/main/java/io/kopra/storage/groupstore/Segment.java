@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A file of page records. One checkpoint writes it, and it never changes afterwards. */
 final class Segment {
@@ -34,10 +35,24 @@ final class Segment {
     int endCheckpoint = Integer.MAX_VALUE;
 
     private final WalDirectory directory;
+    private final OpenSegments openSegments;
     private volatile WalFile file;
 
-    Segment(WalDirectory directory, int number, int firstCheckpoint) throws IOException {
+    /** A copy of a part of the file, which starts at {@code offset}. */
+    private record Window(int offset, ByteBuffer bytes) {
+        static final Window EMPTY = new Window(0, ByteBuffer.allocate(0));
+
+        boolean containsRange(int start, int end) {
+            return start >= offset && end <= offset + bytes.limit();
+        }
+    }
+
+    /** Null unless the segment is being read in order. */
+    private volatile @Nullable Window readAheadWindow;
+
+    Segment(WalDirectory directory, OpenSegments openSegments, int number, int firstCheckpoint) throws IOException {
         this.directory = directory;
+        this.openSegments = openSegments;
         this.number = number;
         this.firstCheckpoint = firstCheckpoint;
         this.file = directory.openFile(formatName(number));
@@ -58,10 +73,27 @@ final class Segment {
         return file;
     }
 
+    /** A checkpoint visits the groups in the order in which an earlier one wrote them, so it reads a victim nearly in order. */
+    void setReadAhead(boolean isEnabled) {
+        readAheadWindow = isEnabled ? Window.EMPTY : null;
+    }
+
+    /** Loads a page's record together with those that follow it, if reading ahead is enabled. */
+    void readAhead(int offset, int sizeBytes) throws IOException {
+        Window window = readAheadWindow;
+        if (window != null && sizeBytes <= READ_BUFFER_BYTES / 2 && !window.containsRange(offset, offset + sizeBytes)) {
+            ByteBuffer bytes = readPrefix(offset, usage.pageBytes());
+            readAheadWindow = new Window(offset, ByteBuffer.wrap(Keys.copyBytes(bytes, 0, bytes.limit())));
+        }
+    }
+
     /** Returns a verified record, which is valid until the thread's next call. */
     ByteBuffer readRecord(int offset, int sizeBytes) throws IOException {
         int end = offset + sizeBytes;
-        ByteBuffer record = readPrefix(offset, end);
+        Window window = readAheadWindow;
+        ByteBuffer record = window != null && window.containsRange(offset, end)
+                ? ByteBuffer.wrap(Keys.copyBytes(window.bytes(), offset - window.offset(), sizeBytes))
+                : readPrefix(offset, end);
         if (record.limit() < sizeBytes) {
             record = ByteBuffer.allocate(sizeBytes).put(record);
             while (record.hasRemaining()) {
@@ -74,6 +106,7 @@ final class Segment {
     }
 
     void deleteFile() throws IOException {
+        openSegments.removeFile(file);
         file.close();
         directory.deleteFile(formatName(number));
     }
@@ -88,7 +121,7 @@ final class Segment {
         return buffer.slice(start - alignedStart, Math.min(end, alignedStart + alignedBytes) - start);
     }
 
-    /** Procedures run on the reading threads and may be interrupted, which closes the file for all threads. */
+    /** Procedures run on the reading threads and may be interrupted, which closes the file for all threads. So does {@link OpenSegments}. */
     private void readUninterruptibly(int offset, ByteBuffer target) throws IOException {
         boolean wasInterrupted = false;
         try {
@@ -111,7 +144,9 @@ final class Segment {
 
     private synchronized void reopenFile(WalFile closedFile) throws IOException {
         if (file.equals(closedFile)) {
+            openSegments.removeFile(closedFile);
             file = directory.openFile(formatName(number));
+            openSegments.addFile(file);
         }
     }
 }

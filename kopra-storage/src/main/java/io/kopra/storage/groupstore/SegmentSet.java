@@ -23,6 +23,7 @@ import java.util.function.Predicate;
  */
 final class SegmentSet implements Closeable {
     private final WalDirectory directory;
+    private final OpenSegments openSegments;
     private final Map<Integer, Segment> segmentsByNumber = new ConcurrentHashMap<>();
 
     /** Those of the latest checkpoint, oldest first. */
@@ -38,7 +39,8 @@ final class SegmentSet implements Closeable {
     private volatile long fileBytes;
     private volatile long garbageBytes;
 
-    SegmentSet(WalDirectory directory) throws IOException {
+    SegmentSet(WalDirectory directory, long maxOpenFileCount) throws IOException {
+        this.openSegments = new OpenSegments(maxOpenFileCount);
         this.directory = directory;
         this.orphanNumbers = Segment.listNumbers(directory);
         this.lastNumber = orphanNumbers.isEmpty() ? 0 : orphanNumbers.last();
@@ -56,13 +58,14 @@ final class SegmentSet implements Closeable {
             if (!orphanNumbers.remove(entry.getKey())) {
                 throw new DataDamageException("The store is damaged: " + name + " is missing");
             }
-            Segment segment = new Segment(directory, entry.getKey(), 0);
+            Segment segment = new Segment(directory, openSegments, entry.getKey(), 0);
             segment.usage = entry.getValue();
             segmentsByNumber.put(segment.number, segment);
             liveSegments.add(segment);
             if (segment.getFile().getSizeBytes() < segment.usage.getFileBytes()) {
                 throw new DataDamageException("The store is damaged: " + name + " is truncated");
             }
+            openSegments.addFile(segment.getFile());
         }
         updateTotals();
     }
@@ -80,7 +83,7 @@ final class SegmentSet implements Closeable {
     }
 
     synchronized Segment createSegment(int checkpointNumber) throws IOException {
-        Segment segment = new Segment(directory, ++lastNumber, checkpointNumber);
+        Segment segment = new Segment(directory, openSegments, ++lastNumber, checkpointNumber);
         newSegments.add(segment);
         return segment;
     }
@@ -119,7 +122,7 @@ final class SegmentSet implements Closeable {
     }
 
     /** Called once the batch of {@link #prepareChanges} is committed. */
-    void commitChanges(int checkpointNumber) {
+    void commitChanges(int checkpointNumber) throws IOException {
         for (Segment segment : liveSegments) {
             segment.usage = segment.usage.subtractLiveBytes(segment.freedBytes.getAndSet(0));
             if (segment.usage.liveBytes() == 0) {
@@ -128,7 +131,10 @@ final class SegmentSet implements Closeable {
             }
         }
         liveSegments.removeIf(segment -> segment.endCheckpoint == checkpointNumber);
-        newSegments.forEach(segment -> segmentsByNumber.put(segment.number, segment));
+        for (Segment segment : newSegments) {
+            segmentsByNumber.put(segment.number, segment);
+            openSegments.addFile(segment.getFile());
+        }
         liveSegments.addAll(newSegments);
         newSegments.clear();
         updateTotals();

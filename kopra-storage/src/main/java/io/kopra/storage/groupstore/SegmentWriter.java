@@ -10,6 +10,9 @@ final class SegmentWriter {
     /** A whole file written back at once would queue ahead of the WAL's next sync. */
     private static final int SYNC_INTERVAL_BYTES = 4 << 20;
 
+    /** A paced checkpoint syncs after this many buffers. */
+    private static final int BUFFERS_PER_STEP = 2;
+
     private final SegmentSet segments;
     private final ByteBuffer buffer;
     private final int segmentBytes;
@@ -41,6 +44,11 @@ final class SegmentWriter {
             finishSegment();
         }
         return address;
+    }
+
+    /** Syncs, and returns true, if one step of a paced checkpoint has been written since the last sync. */
+    synchronized boolean syncStep() throws IOException {
+        return segment != null && syncAfterBytes(segment, BUFFERS_PER_STEP * buffer.capacity());
     }
 
     /** Completes and syncs the current segment, if there is one. */
@@ -81,9 +89,15 @@ final class SegmentWriter {
         target.getFile().writeBlocks(writtenBytes, buffer.slice(0, buffer.position()));
         writtenBytes += buffer.position();
         buffer.clear();
-        if (writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+        syncAfterBytes(target, SYNC_INTERVAL_BYTES);
+    }
+
+    private boolean syncAfterBytes(Segment target, int intervalBytes) throws IOException {
+        boolean isDue = writtenBytes - syncedBytes >= intervalBytes;
+        if (isDue) {
             target.getFile().syncData();
             syncedBytes = writtenBytes;
         }
+        return isDue;
     }
 }

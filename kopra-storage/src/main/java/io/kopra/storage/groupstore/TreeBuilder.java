@@ -53,6 +53,15 @@ final class TreeBuilder {
         }
     }
 
+    /** Adds a run of the children of {@code parent}, which has {@code level}. None of them may be in a victim. */
+    void addChildren(Page parent, int level, int startIndex, int endIndex) throws IOException {
+        for (int lower = 0; lower < level; lower++) {
+            flushLevel(lower);
+        }
+        getLevel(level).addEntries(parent, startIndex, endIndex);
+        splitLevel(level);
+    }
+
     /** Returns the root, or null if nothing was added. The builder is then ready for the next tree. */
     @Nullable
     PageRef finishTree() throws IOException {

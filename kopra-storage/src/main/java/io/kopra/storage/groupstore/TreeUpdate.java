@@ -30,7 +30,7 @@ final class TreeUpdate {
      *
      * @param changes at its first row
      * @param deletedRanges disjoint and in key order
-     * @param rewrittenAddresses inner pages to rewrite in any case, because they or their descendants must move
+     * @param rewrittenAddresses the pages that must move, and their ancestors
      */
     TreeUpdate(
             TreeBuilder builder,
@@ -84,17 +84,41 @@ final class TreeUpdate {
             if (ref.level() == 0) {
                 mergeLeaf(page, end);
             } else {
-                int lastIndex = page.getEntryCount() - 1;
-                byte[] firstKey = page.copyKey(0);
-                for (int index = 0; index < lastIndex; index++) {
-                    byte[] nextKey = page.copyKey(index + 1);
-                    updateSubtree(page.getChild(index), firstKey, nextKey);
-                    firstKey = nextKey;
-                }
-                updateSubtree(page.getChild(lastIndex), firstKey, end);
+                updateChildren(ref, page, end);
             }
         }
         writer.freePage(ref);
+    }
+
+    private void updateChildren(PageRef ref, Page page, byte @Nullable [] end) throws IOException {
+        int lastIndex = page.getEntryCount() - 1;
+        for (int index = 0; index < lastIndex; ) {
+            // The first child of an unchanged run may have to absorb the small remainder of the child before it.
+            int runEndIndex = findAffectedChild(ref, page, index);
+            updateSubtree(page.getChild(index), page.copyKey(index), page.copyKey(index + 1));
+            if (++index < runEndIndex) {
+                builder.addChildren(page, ref.level(), index, runEndIndex);
+                index = runEndIndex;
+            }
+        }
+        updateSubtree(page.getChild(lastIndex), page.copyKey(lastIndex), end);
+    }
+
+    /** Returns an index, at most the last, below which no child from {@code startIndex} on changes or moves. */
+    private int findAffectedChild(PageRef ref, Page page, int startIndex) {
+        int affectedIndex = changes.isValid ? page.findFloor(changes.copyKey()) : page.getEntryCount() - 1;
+        if (affectedIndex > startIndex + 1 && rangeIndex < deletedRanges.size()) {
+            affectedIndex = Math.min(
+                    affectedIndex, page.findFloor(deletedRanges.get(rangeIndex).start()));
+        }
+        if (rewrittenAddresses.contains(ref.address())) {
+            for (int index = startIndex; index < affectedIndex; index++) {
+                if (rewrittenAddresses.contains(page.getChild(index).address())) {
+                    return index;
+                }
+            }
+        }
+        return affectedIndex;
     }
 
     private void mergeLeaf(Page leaf, byte @Nullable [] end) throws IOException {

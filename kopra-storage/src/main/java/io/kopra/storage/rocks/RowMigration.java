@@ -22,7 +22,7 @@ import org.rocksdb.RocksIterator;
  * Copies the column family {@code rows} of format 1 into the group store, and then drops it. Until that atomic drop the
  * column family is unchanged and the store takes no other write, so a crash only repeats a part of the copy.
  */
-record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore index, GroupStore store) {
+public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore index, GroupStore store) {
     private static final System.Logger LOGGER = System.getLogger(RowMigration.class.getName());
     private static final int WRITE_BYTES = 16 << 10;
     private static final int MIB = 1 << 20;
@@ -33,17 +33,21 @@ record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore index,
     /** Above every group key, because no shard number begins with this byte. */
     private static final byte[] GROUPS_END = {(byte) 0xFF};
 
+    /** Throws an exception that names the necessary space, unless the rest of the copy fits in {@code freeBytes}. */
+    public static void checkSpace(long rowBytes, long copiedBytes, long freeBytes) throws IOException {
+        long neededBytes = (long) (rowBytes * SPACE_FACTOR) - copiedBytes;
+        if (neededBytes > freeBytes) {
+            throw new IOException(
+                    "Migrating the rows to the current format needs %d MiB of free disk space, but %d MiB are free"
+                            .formatted(Math.ceilDiv(neededBytes, MIB), freeBytes / MIB));
+        }
+    }
+
     void migrateRows(long freeBytes) throws IOException {
         try {
             long rowBytes = database.getLongProperty(rows, "rocksdb.live-sst-files-size")
                     + database.getLongProperty(rows, "rocksdb.live-blob-file-size");
-            long neededBytes =
-                    (long) (rowBytes * SPACE_FACTOR) - store.readStatistics().tableFileBytes();
-            if (neededBytes > freeBytes) {
-                throw new IOException(
-                        "Migrating the rows to the current format needs %d MiB of free disk space, but %d MiB are free"
-                                .formatted(Math.ceilDiv(neededBytes, MIB), freeBytes / MIB));
-            }
+            checkSpace(rowBytes, store.readStatistics().tableFileBytes(), freeBytes);
             LOGGER.log(System.Logger.Level.INFO, "Migrating {0} MiB of rows to the current format", rowBytes / MIB);
             copyRows();
             store.writeCheckpoint();

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,23 @@ class GroupStoreTest {
         assertThatThrownBy(fixture::openStore)
                 .isInstanceOf(DataDamageException.class)
                 .hasMessageContaining("is missing");
+    }
+
+    @Test
+    void pausesCheckpointUntilAFlushIsRequested() throws IOException {
+        fixture = new StoreFixture(new GroupStoreSettings(1 << 20, 1 << 20, 1 << 10, 4 << 10, 8 << 20));
+        fixture.applyWrites(LongStream.range(0, 5_000)
+                .<StoreWrite>mapToObj(index -> new StoreWrite.Put(
+                        Table.ROWS, StoreKeys.createGroupKey(2, "group-" + index), TestBatches.createValue(index, 600)))
+                .toList());
+        AtomicInteger pauseCount = new AtomicInteger();
+        fixture.store.runMaintenance(false, () -> {
+            if (pauseCount.incrementAndGet() == 3) {
+                fixture.store.requestFlush();
+            }
+        });
+        assertThat(pauseCount).hasValue(3);
+        assertThat(fixture.store.readFlushedProgress().appliedSequence()).isEqualTo(1);
     }
 
     @Test

@@ -26,6 +26,9 @@ public final class Reactor {
     /** After this time, an iteration takes only one event from each remaining queue, so that control events get a turn. */
     static final long MAX_EVENT_NANOS = Duration.ofMillis(5).toNanos();
 
+    /** After so many iterations in a row that served only peers, clients get {@link #MAX_EVENT_NANOS} of their own. */
+    static final int MAX_PEER_ONLY_ITERATIONS = 7;
+
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_POLL_NANOS = Duration.ofHours(1).toNanos();
 
@@ -45,6 +48,8 @@ public final class Reactor {
 
     /** The previous iteration emptied its queues. */
     private boolean isKeepingUp;
+
+    private int peerOnlyIterationCount;
 
     /** A channel handler has called the protocol since the last flush. */
     private boolean hasUnflushedEvent;
@@ -219,15 +224,31 @@ public final class Reactor {
             eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos);
             workers.dispatchJobs(getNanos());
         }
-        for (int index = 1; index < queues.size(); index++) {
-            eventCount += runQueue(queues.get(index), deadlineNanos);
-        }
+        eventCount += runQueue(getQueue(Priority.STORAGE), deadlineNanos);
+        eventCount += runQueue(getQueue(Priority.LIVE), deadlineNanos);
+        eventCount += runClientEvents(deadlineNanos);
+        eventCount += runQueue(getQueue(Priority.BULK), deadlineNanos);
         isKeepingUp = getNanos() < deadlineNanos;
         workers.dispatchJobs(getNanos());
         runJobCallbacks();
         awaitJobs(jobDeadlineNanos);
         // Under load, the sync that the previous flush started ends at about this time.
         return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
+    }
+
+    /**
+     * Starts no request while the peers' frames fill the iteration. They finish requests that some node has admitted, and
+     * their delay would cause resends and repairs, whereas a client's request can still be refused (journal/overload.md).
+     */
+    private int runClientEvents(long deadlineNanos) {
+        long nowNanos = getNanos();
+        boolean isBehindPeers =
+                nowNanos >= deadlineNanos && !getQueue(Priority.LIVE).isEmpty();
+        if (isBehindPeers && ++peerOnlyIterationCount <= MAX_PEER_ONLY_ITERATIONS) {
+            return 0;
+        }
+        peerOnlyIterationCount = 0;
+        return runQueue(getQueue(Priority.CLIENT), isBehindPeers ? nowNanos + MAX_EVENT_NANOS : deadlineNanos);
     }
 
     @SuppressWarnings("EnumOrdinal") // The list is built from Priority.values().

@@ -63,6 +63,16 @@ class ReactorTest {
     }
 
     @Test
+    void defersClientsForALimitedTimeWhilePeersFillEveryIteration() throws Exception {
+        Runnable submitClientEvent =
+                () -> reactor.submitEvent(Priority.CLIENT, () -> results.add(reactor.getIterationCount()));
+        reactor.submitEvent(Priority.LIVE, submitClientEvent);
+        reactor.submitEvent(Priority.LIVE, this::resubmitLiveEvent);
+        startLoop();
+        assertThat(takeNext(results)).isEqualTo((long) Reactor.MAX_PEER_ONLY_ITERATIONS);
+    }
+
+    @Test
     void servesControlAndBulkWhileLiveNeverEmpties() throws Exception {
         reactor.submitEvent(Priority.LIVE, this::resubmitLiveEvent);
         startLoop();

@@ -124,6 +124,10 @@ public record NodeSummary(
         if (status.getJoiningShardCount() > 0) {
             problems.add("copying %d shards".formatted(status.getJoiningShardCount()));
         }
+        if (status.getStandbyShardCount() > 0) {
+            problems.add(
+                    "on standby from shard %d".formatted(shardMap.getShardsCount() - status.getStandbyShardCount()));
+        }
         if (status.getLaggingGroupCount() > 0) {
             problems.add("%d groups lag, %d changes unread"
                     .formatted(

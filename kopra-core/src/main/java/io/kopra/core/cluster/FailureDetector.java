@@ -163,6 +163,10 @@ public final class FailureDetector {
         peer.lastFrameNanos = peer.hasSentFrame ? nowNanos : peer.lastFrameNanos;
         peer.hasSentFrame = false;
         peer.isDisconnected = nowNanos - peer.lastFrameNanos > intervals.getSuspicionNanos();
+        if (peer.isDisconnected) {
+            // When it returns, its first reply may arrive before its first heartbeat.
+            peer.standbyShardCount = topology.getShardMap().getShardsCount();
+        }
         peer.isLinked = nowNanos - peer.lastDirectReplyNanos <= intervals.getLinkTimeoutNanos();
         peer.isResponsive = nowNanos - peer.lastReplyNanos <= intervals.getLinkTimeoutNanos();
         peer.isSuspected =
@@ -182,6 +186,7 @@ public final class FailureDetector {
         boolean hasNewProcedures = !peer.hasSentHeartbeat
                 || !heartbeat.getProcedureNamesList().equals(peer.lastHeartbeat.getProcedureNamesList());
         peer.lastHeartbeat = heartbeat;
+        peer.standbyShardCount = heartbeat.getStandbyShardCount();
         peer.hasSentHeartbeat = true;
         standby.updateVoterSets(voterSets);
         if (hasNewProcedures) {

@@ -15,6 +15,7 @@ public final class Peer {
 
     boolean hasSentFrame;
     boolean hasSentHeartbeat;
+    int standbyShardCount;
     long lastFrameNanos;
     long lastReplyNanos;
     long lastDirectReplyNanos;

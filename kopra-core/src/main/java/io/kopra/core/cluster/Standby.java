@@ -44,15 +44,15 @@ public final class Standby {
         }
     }
 
-    /** Copies this node's shards and those of each peer's last heartbeat to {@code currentVoterSets}. */
+    /** Copies this node's shards and those of each peer to {@code currentVoterSets}. */
     void updateVoterSets(List<VoterSet> currentVoterSets) {
         voterSets = currentVoterSets;
         for (VoterSet voters : voterSets) {
             voters.minStandbyShard = Integer.MAX_VALUE;
             for (int site = 0; site < voters.getSiteCount(); site++) {
                 Peer peer = voters.findPeer(site);
-                int firstShard = topology.getShardMap().getShardsCount()
-                        - (peer == null ? shardCount : peer.lastHeartbeat.getStandbyShardCount());
+                int firstShard =
+                        topology.getShardMap().getShardsCount() - (peer == null ? shardCount : peer.standbyShardCount);
                 voters.firstStandbyShards[site] = firstShard;
                 voters.minStandbyShard = Math.min(voters.minStandbyShard, firstShard);
             }

@@ -8,6 +8,7 @@ import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Placement;
@@ -108,10 +109,15 @@ public final class Router {
         }
     }
 
-    /** A witness does not get every entry, so it passes a watch to the nearest full site. */
+    /** A witness or a standby site does not get every entry, so it passes a watch to the nearest full site. */
     private void routeWatch(Replica replica, VoterSet voters, PendingCall call) {
         Placement placement = replica.getPlacement();
-        if (!Placements.isAssigned(placement) || Placements.isRowSite(placement, topology.getSite())) {
+        int standbySites = voters.getStandbySites(replica.getShard());
+        int caughtUpSites = Placements.getRowSites(placement) & voters.getLiveSites() & ~standbySites;
+        boolean prefersOtherSite = SiteSets.contains(standbySites, topology.getSite())
+                && (caughtUpSites & ~call.getOrigin().declinedSites()) != 0;
+        if (!Placements.isAssigned(placement)
+                || (Placements.isRowSite(placement, topology.getSite()) && !prefersOtherSite)) {
             watches.serveWatch(replica, voters, call);
         } else if (voters.hasLiveMajority()) {
             forwarder.forwardToFullSite(call, voters, placement);

@@ -70,7 +70,9 @@ public final class Forwarder {
         int sites = voters.getLiveSites()
                 & Placements.getRowSites(placement)
                 & ~call.getOrigin().declinedSites();
-        int site = voters.findNearestSite(topology.getSite(), SiteSets.remove(sites, topology.getSite()));
+        int otherSites = SiteSets.remove(sites, topology.getSite());
+        int caughtUpSites = otherSites & ~voters.getStandbySites(call.getShard());
+        int site = voters.findNearestSite(topology.getSite(), caughtUpSites == 0 ? otherSites : caughtUpSites);
         if (site < 0) {
             call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {

@@ -108,6 +108,7 @@ public final class NodeMetrics implements AutoCloseable {
         registerStatusGauge("shard.map.version", NodeStatus::getShardMapVersion);
         registerStatusGauge("shards", NodeStatus::getShardCount);
         registerStatusGauge("joining.shards", NodeStatus::getJoiningShardCount);
+        registerStatusGauge("standby.shards", NodeStatus::getStandbyShardCount);
         registerStatusGauge("lagging.groups", NodeStatus::getLaggingGroupCount);
         registerStatusGauge("outbox.groups", NodeStatus::getOutboxGroupCount);
         registerStatusGauge("oldest.message.age.seconds", status -> status.getOldestMessageAgeMillis() / 1e3);

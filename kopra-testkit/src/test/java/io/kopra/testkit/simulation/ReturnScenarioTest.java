@@ -11,6 +11,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.Shards;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.workload.Action;
@@ -95,6 +96,24 @@ class ReturnScenarioTest {
         assertThat(script.getCounter(A, "fetches")).isZero();
         assertThat(script.readCount(listGroups(true).getFirst(), A)).isEqualTo(3);
         script.auditCluster();
+    }
+
+    @Test
+    void watchAtAStandbySiteSeesACommitAtOnce() {
+        returnWithoutLastShard(B);
+        String groupId = listGroups(true).getFirst();
+        ScriptedCluster.PendingResponse watch = script.submit(
+                B,
+                script.createRequest(groupId)
+                        .setWatch(WatchRequest.newBuilder().setAfterPosition(3))
+                        .build());
+        script.runFor(3 * ROUND_TRIP_NANOS);
+        assertThat(watch.isAnswered()).isFalse();
+
+        script.commitWrites(A, List.of(groupId), 1);
+        script.runFor(2 * ROUND_TRIP_NANOS);
+        assertThat(watch.isAnswered()).isTrue();
+        script.awaitSuccesses(List.of(watch));
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
@@ -106,7 +107,9 @@ final class MeteredNode implements Workers {
         meter.allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
         meter.cpuNanos += THREADS.getCurrentThreadCpuTime();
         for (Frame frame : sentFrames) {
-            meter.messageCount += ReplicaMessage.decodeMessages(frame).size() + frame.getNodeMessagesCount();
+            meter.messageCount += ReplicaMessage.decodeMessages(frame).size()
+                    + BatchNotice.decodeNotices(frame).size()
+                    + frame.getNodeMessagesCount();
         }
         sentFrames.clear();
     }

@@ -29,15 +29,15 @@ public final class OverdueCheck {
 
     /** Schedules a check of the replica if it has unfinished work, and otherwise ends the check that is scheduled. */
     public void updateCheck(Replica replica) {
-        Activity activity = replica.getActivity();
-        boolean isScheduled = activity.checkTicket != TicketQueue.NO_TICKET;
+        Activity activity = replica.findActivity();
+        boolean isScheduled = activity != null && activity.checkTicket != TicketQueue.NO_TICKET;
         if (replica.getWorkKinds() == 0) {
             if (isScheduled) {
-                removeCheck(activity);
+                removeCheck(replica.getActivity());
                 replicas.updateWorkIndex(replica);
             }
-        } else if (!isScheduled && !replica.isIndexRequested()) {
-            activity.checkTicket = checks.addElement(new Check(
+        } else if (!isScheduled && !replica.isIndexRequested() && !replica.isWorkInBatch()) {
+            replica.getActivity().checkTicket = checks.addElement(new Check(
                     replica,
                     replica.getLastPosition(),
                     runtime.getNowNanos() + runtime.intervals().getSettleNanos()));

@@ -9,6 +9,7 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.FieldWriter;
 import io.kopra.core.wire.ReplicaMessage;
@@ -41,6 +42,7 @@ public final class Messenger {
         final Lane lane;
         Frame.@Nullable Builder frame;
         final FieldWriter replicaMessages = new FieldWriter();
+        final FieldWriter batchNotices = new FieldWriter();
 
         /** The size of the node messages in {@link #frame}. */
         int frameBytes;
@@ -118,6 +120,26 @@ public final class Messenger {
         }
     }
 
+    /** Sends {@code notice} to the peers at {@code sites} at the end of this iteration, unless it selects no proposal. */
+    public void sendNotice(VoterSet voters, int sites, BatchNotice notice) {
+        enqueueNotice(voters, sites, notice, 0);
+    }
+
+    /** Like {@link #sendNotice}, with the delay of {@link #sendLazily}. */
+    public void sendNoticeLazily(VoterSet voters, int sites, BatchNotice notice) {
+        enqueueNotice(voters, sites, notice, runtime.intervals().getLingerNanos());
+    }
+
+    private void enqueueNotice(VoterSet voters, int sites, BatchNotice notice, long lingerNanos) {
+        for (int rest = notice.indexes() == 0 ? 0 : sites & voters.getVotingSites(); rest != 0; rest &= rest - 1) {
+            Peer peer = voters.findPeer(Integer.numberOfTrailingZeros(rest));
+            if (peer != null && !peer.isDisconnected) {
+                groupMessageCount++;
+                notice.writeTo(openFrame(peer.getMemberId(), Lane.LIVE, 0, lingerNanos).batchNotices);
+            }
+        }
+    }
+
     long getGroupMessageCount() {
         return groupMessageCount;
     }
@@ -174,6 +196,7 @@ public final class Messenger {
     private void sendFrame(Channel channel) {
         Frame.Builder frame = channel.frame;
         ByteString replicaMessages = channel.replicaMessages.takeBytes();
+        ByteString batchNotices = channel.batchNotices.takeBytes();
         channel.frame = null;
         channel.frameBytes = 0;
         Member receiver = topology.findMember(channel.memberId);
@@ -188,6 +211,7 @@ public final class Messenger {
         Peer relay = findRelay(channel.memberId);
         frame.setReceiverMemberId(channel.memberId)
                 .setReplicaMessages(replicaMessages)
+                .setBatchNotices(batchNotices)
                 .setSyncedSequence(syncedSequence.getAsLong())
                 .setSentNanos(runtime.environment().clock().getLeaseNanos());
         if (relay != null) {

@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
@@ -22,7 +21,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The accepts of this node, as each peer must hear of them.
@@ -35,28 +33,6 @@ import org.jspecify.annotations.Nullable;
  * keeps: see {@link #findDelegatedSites}.
  */
 public final class ChangeLog {
-    /** {@code activity} is where the leader's report arrives; null if none will. */
-    private record RecentAccept(
-            long sequence,
-            long loggedNanos,
-            String groupId,
-            int shard,
-            Mark accept,
-            RecipientSites recipients,
-            @Nullable Activity activity) {
-        int getHeldSites() {
-            return activity != null
-                            && activity.heldAccept != null
-                            && Ballots.selectHigherMark(activity.heldAccept, accept)
-                                    .equals(activity.heldAccept)
-                    ? activity.heldSites
-                    : 0;
-        }
-
-        ListedChange toListedChange() {
-            return ListedChange.newBuilder().setGroupId(groupId).setMark(accept).build();
-        }
-    }
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -83,38 +59,56 @@ public final class ChangeLog {
         this.batches = batches;
         for (RecoveredState.LoggedAccept accept : recovered.unsettledAccepts()) {
             int shard = topology.computeShard(accept.groupId());
-            appendAccept(new RecentAccept(
-                    accept.sequence(), 0, accept.groupId(), shard, accept.logEnd(), RecipientSites.EVERY_PEER, null));
+            Mark logEnd = accept.logEnd();
+            appendAccept(
+                    new RecentAccept(
+                            accept.groupId(),
+                            shard,
+                            logEnd.getBallot(),
+                            logEnd.getPosition(),
+                            RecipientSites.EVERY_PEER),
+                    accept.sequence(),
+                    0);
         }
         RecentAccept oldest = recentAccepts.peekFirst();
-        settledSequence = oldest == null ? recovered.lastSequence() : oldest.sequence() - 1;
+        settledSequence = oldest == null ? recovered.lastSequence() : oldest.sequence - 1;
         lastSequence = Math.max(lastSequence, settledSequence);
         readerLists = new StoredLists(runtime, batches, ChangeListKind.READER, settledSequence);
         backlogLists = new StoredLists(runtime, batches, ChangeListKind.BACKLOG, settledSequence);
         listedGroups = new ListedGroups(runtime, topology, localVoter);
     }
 
-    /** Lists an accept of the batch that has just been synced. It must be listed before it is acknowledged. */
-    public void addAccept(Replica replica, Mark accept, boolean hasEntries, RecipientSites recipients) {
-        int delegatedSites = findDelegatedSites(replica, accept, hasEntries)
+    /** Lists an accept of the batch that has just been synced, before it is acknowledged. Returns its ticket in the list. */
+    public long addAccept(
+            Replica replica, Ballot ballot, long position, boolean hasEntries, RecipientSites recipients) {
+        RecentAccept accept = new RecentAccept(replica.getGroupId(), replica.getShard(), ballot, position, recipients);
+        accept.exemptSites = findDelegatedSites(replica, ballot, hasEntries)
                 & ~recipients.readerSites()
                 & ~recipients.successorSites();
-        replica.getActivity().acceptTicket = appendAccept(new RecentAccept(
-                batches.getSyncedSequence(),
-                runtime.getNowNanos(),
-                replica.getGroupId(),
-                replica.getShard(),
-                accept,
-                new RecipientSites(
-                        recipients.readerSites(),
-                        recipients.successorSites(),
-                        recipients.skippedSites() | delegatedSites),
-                replica.getActivity()));
+        accept.replica = replica;
+        return appendAccept(accept, batches.getSyncedSequence(), runtime.getNowNanos());
     }
 
-    private long appendAccept(RecentAccept accept) {
-        lastSequence = accept.sequence();
+    private long appendAccept(RecentAccept accept, long sequence, long loggedNanos) {
+        accept.sequence = sequence;
+        accept.loggedNanos = loggedNanos;
+        lastSequence = sequence;
         return recentAccepts.addElement(accept);
+    }
+
+    /** Notes that {@code exemptSites} need not hear of the accept with {@code ticket}, and drops it if that is every peer. */
+    public void recordHeldAccept(long ticket, int exemptSites) {
+        if ((getPeerSites() & ~exemptSites) == 0) {
+            recentAccepts.removeElement(ticket);
+            return;
+        }
+        RecentAccept accept = recentAccepts.findElement(ticket);
+        if (accept != null) {
+            accept.exemptSites |= exemptSites;
+            if (findMissingSites(accept) == 0) {
+                recentAccepts.removeElement(ticket);
+            }
+        }
     }
 
     /** Notes the leader's report that {@code heldSites} hold {@code accept}, and drops it if no other site needs it. */
@@ -134,12 +128,12 @@ public final class ChangeLog {
      * it, and its queries about that mark the group there. The leader leaves such a site to an earlier change of its
      * own, if the site is sure to mark that one.
      */
-    private int findDelegatedSites(Replica replica, Mark accept, boolean hasEntries) {
+    private int findDelegatedSites(Replica replica, Ballot ballot, boolean hasEntries) {
         int rowSites = Placements.getRowSites(replica.getLatestPlacement());
         if (SiteSets.countSites(rowSites) > topology.getMajority()) {
             return 0;
         }
-        if (accept.getBallot().getSite() != topology.getSite()) {
+        if (ballot.getSite() != topology.getSite()) {
             return rowSites;
         }
         // An accept without entries ends at a position that the site may have, and so would not be marked.
@@ -149,17 +143,14 @@ public final class ChangeLog {
     /** Lists the log of a replica that this node has copied, to all but {@code heldSites}. A crash may lose that. */
     public void addCopiedGroup(Replica replica, int heldSites) {
         Mark logEnd = replica.getLogEnd();
-        Activity report = new Activity();
-        report.heldAccept = logEnd;
-        report.heldSites = heldSites;
-        batches.runAfterLazySync(() -> appendAccept(new RecentAccept(
-                batches.getSyncedSequence(),
-                runtime.getNowNanos(),
+        RecentAccept accept = new RecentAccept(
                 replica.getGroupId(),
                 replica.getShard(),
-                logEnd,
-                RecipientSites.EVERY_PEER,
-                report)));
+                logEnd.getBallot(),
+                logEnd.getPosition(),
+                RecipientSites.EVERY_PEER);
+        accept.exemptSites = heldSites;
+        batches.runAfterLazySync(() -> appendAccept(accept, batches.getSyncedSequence(), runtime.getNowNanos()));
     }
 
     /** Returns whether everything that batches through {@code sequence} had to list is in the stored lists. */
@@ -170,7 +161,7 @@ public final class ChangeLog {
     /** Returns the first WAL batch from which recovery must rebuild the recent accepts. */
     public long getNeededSequence() {
         RecentAccept oldest = recentAccepts.peekFirst();
-        return oldest == null ? batches.getSyncedSequence() + 1 : oldest.sequence();
+        return oldest == null ? batches.getSyncedSequence() + 1 : oldest.sequence;
     }
 
     /** Returns the sequence through which every accept is stored or needs no listing. */
@@ -191,10 +182,10 @@ public final class ChangeLog {
         }
 
         for (RecentAccept accept : recentAccepts) {
-            if (accept.sequence() > sequence) {
+            if (accept.sequence > sequence) {
                 break;
             }
-            VoterSet voters = topology.findVoters(accept.shard());
+            VoterSet voters = topology.findVoters(accept.shard);
             for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
                 Peer peer = Objects.requireNonNull(voters.findPeer(Integer.numberOfTrailingZeros(sites)));
                 addStoredChange(peer, accept, sequence);
@@ -208,8 +199,8 @@ public final class ChangeLog {
      * them in its backlog, so that they do not delay the leases for its own groups when it returns.
      */
     private void addStoredChange(Peer peer, RecentAccept accept, long sequence) {
-        boolean isSuccessor = SiteSets.contains(accept.recipients().successorSites(), peer.getSite());
-        if (SiteSets.contains(accept.recipients().readerSites(), peer.getSite())
+        boolean isSuccessor = SiteSets.contains(accept.recipients.successorSites(), peer.getSite());
+        if (SiteSets.contains(accept.recipients.readerSites(), peer.getSite())
                 || (isSuccessor && peer.isResponsive())) {
             readerLists.addChange(peer.getMemberId(), accept.toListedChange());
             return;
@@ -224,17 +215,19 @@ public final class ChangeLog {
     private long findSettleableSequence() {
         long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getSettleNanos();
         for (RecentAccept accept : recentAccepts) {
-            if (accept.loggedNanos() > cutoffNanos && findMissingSites(accept) != 0) {
-                return accept.sequence() - 1;
+            if (accept.loggedNanos > cutoffNanos && findMissingSites(accept) != 0) {
+                return accept.sequence - 1;
             }
         }
         return lastSequence;
     }
 
     private int findMissingSites(RecentAccept accept) {
-        int allSites = SiteSets.of(topology.getSiteCount()) - 1;
-        return SiteSets.remove(
-                allSites & ~accept.recipients().skippedSites() & ~accept.getHeldSites(), topology.getSite());
+        return accept.findMissingSites(getPeerSites());
+    }
+
+    private int getPeerSites() {
+        return SiteSets.remove(SiteSets.of(topology.getSiteCount()) - 1, topology.getSite());
     }
 
     private void storeLists(long sequence) {
@@ -246,7 +239,7 @@ public final class ChangeLog {
             isSettling = false;
             settledSequence = sequence;
 
-            for (RecentAccept oldest; (oldest = recentAccepts.peekFirst()) != null && oldest.sequence() <= sequence; ) {
+            for (RecentAccept oldest; (oldest = recentAccepts.peekFirst()) != null && oldest.sequence <= sequence; ) {
                 recentAccepts.removeFirst();
             }
         });
@@ -256,23 +249,23 @@ public final class ChangeLog {
     Collection<ListedChange> listRecentChanges(Peer peer, int peerIncarnation, int substitutedSites, long cursor) {
         Map<String, ListedChange> changes = new LinkedHashMap<>();
         for (RecentAccept accept : recentAccepts.reversed()) {
-            if (accept.sequence() <= cursor) {
+            if (accept.sequence <= cursor) {
                 break;
             }
-            Ballot ballot = accept.accept().getBallot();
+            Ballot ballot = accept.ballot;
             boolean isProposer =
                     ballot.getMemberId() == peer.getMemberId() && ballot.getIncarnation() == peerIncarnation;
-            if (accept.recipients().isLocalReader(peer.getSite(), substitutedSites)
+            if (accept.recipients.isLocalReader(peer.getSite(), substitutedSites)
                     && !isProposer
                     && isMissedBy(peer, accept)) {
-                changes.putIfAbsent(accept.groupId(), accept.toListedChange());
+                changes.putIfAbsent(accept.groupId, accept.toListedChange());
             }
         }
         return changes.values();
     }
 
     private boolean isMissedBy(Peer peer, RecentAccept accept) {
-        VoterSet voters = topology.findVoters(accept.shard());
+        VoterSet voters = topology.findVoters(accept.shard);
         return voters != null
                 && voters.getMemberId(peer.getSite()) == peer.getMemberId()
                 && SiteSets.contains(findMissingSites(accept), peer.getSite());
@@ -282,7 +275,7 @@ public final class ChangeLog {
     boolean hasOverdueAccept(Peer peer) {
         long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getRetryNanos();
         return Streams.stream(recentAccepts)
-                .takeWhile(accept -> accept.loggedNanos() < cutoffNanos)
+                .takeWhile(accept -> accept.loggedNanos < cutoffNanos)
                 .anyMatch(accept -> isMissedBy(peer, accept));
     }
 

@@ -14,6 +14,7 @@ import io.kopra.core.catchup.SnapshotReceiver;
 import io.kopra.core.catchup.SnapshotSender;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.MessageSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Standby;
@@ -26,12 +27,14 @@ import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.paxos.Acceptor;
+import io.kopra.core.paxos.BatchFollower;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.paxos.Retention;
+import io.kopra.core.paxos.VoteSender;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.GroupMessage;
@@ -60,6 +63,7 @@ import io.kopra.core.watch.WatchService;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
@@ -96,6 +100,7 @@ final class Roles {
     private final Retention retention;
     private final Learner learner;
     private final Acceptor acceptor;
+    private final BatchFollower batchFollower;
     private final Replicator replicator;
     private final Elections elections;
     private final Repairer repairer;
@@ -163,7 +168,7 @@ final class Roles {
                 backlog);
         takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor);
 
-        retention = new Retention(runtime, localVoter, groupMessenger, batches, replicaLog);
+        retention = new Retention(runtime, localVoter, groupMessenger, batches, replicaLog, changeLog);
         liveLatency = new LiveLatency(runtime.intervals());
         RepairPacer pacer = new RepairPacer(runtime.intervals());
         learner = new Learner(
@@ -173,16 +178,17 @@ final class Roles {
                 replicaLog,
                 retention,
                 entryCount -> pacer.tryChargeFetch(runtime.getNowNanos(), entryCount));
+        VoteSender votes = new VoteSender(localVoter, messenger, batches, changeLog, grantor);
+        batchFollower = new BatchFollower(runtime, localVoter, messenger, batches, replicas, votes, retention);
         acceptor = new Acceptor(
                 runtime,
                 localVoter,
-                messenger,
                 groupMessenger,
                 batches,
                 replicaLog,
                 terms,
-                changeLog,
-                grantor,
+                votes,
+                batchFollower,
                 retention,
                 learner);
         replicator = new Replicator(
@@ -192,6 +198,9 @@ final class Roles {
                 messenger,
                 groupMessenger,
                 batches,
+                replicas,
+                replicaLog,
+                votes,
                 acceptor,
                 retention,
                 learner,
@@ -237,7 +246,7 @@ final class Roles {
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         standby = detector.getStandby();
         ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) ->
-                acceptor.handleSettled(replica, new Settled(replica.getGroupId(), stablePosition, 0, null));
+                retention.handleSettled(replica, new Settled(replica.getGroupId(), stablePosition, 0, null));
         catchUpQueries = new CatchUpQueries(runtime, messenger);
         streamSource = new LogStreamSource(runtime, topology, messenger, replicas, entryRetirer);
         LogPageApplier pageApplier =
@@ -316,12 +325,31 @@ final class Roles {
                 }
             }
             case Settled settled -> {
-                acceptor.handleSettled(replica, settled);
+                retention.handleSettled(replica, settled);
                 if (settled.held() != null && site != localVoter.getSite()) {
                     promotion.reclaimLeadership(replica);
                 }
             }
             case ControlMessage control -> handleControlMessage(replica, voters, site, control.content());
+        }
+    }
+
+    /** Passes the parts of {@code notice} that concern a group outside its batch to {@code onGroupMessage}. */
+    void handleNotice(MessageSender sender, BatchNotice notice, Consumer<ReplicaMessage> onGroupMessage) {
+        switch (notice.content()) {
+            case BatchNotice.Vote vote ->
+                replicator
+                        .getBatchLeader()
+                        .handleVote(
+                                sender,
+                                notice,
+                                vote,
+                                replica -> placementPolicy.recordLocalRead(replica, sender.site()),
+                                onGroupMessage);
+            case BatchNotice.Progress.COMMITTED -> batchFollower.handleCommitted(sender, notice);
+            case BatchNotice.Progress.APPLIED -> replicator.getBatchLeader().handleApplied(sender, notice);
+            case BatchNotice.Settlement settlement ->
+                batchFollower.handleSettlement(sender, notice, settlement, promotion::reclaimLeadership);
         }
     }
 
@@ -354,7 +382,7 @@ final class Roles {
 
     /** Lets each role that waits on the replica act on its new state. */
     void handleChangedReplica(Replica replica) {
-        if (replica.isPinned()) {
+        if (replica.hasRoleState()) {
             elections.advanceElection(replica);
             writes.advanceWrites(replica);
             currentReads.advanceWaiters(replica);
@@ -401,6 +429,7 @@ final class Roles {
         calls.expireCalls();
         elections.retryElections();
         replicator.retryReplications();
+        batchFollower.expireBatches();
         writes.retryWrites();
         currentReads.retryWaiters();
         reads.releaseIdleState();

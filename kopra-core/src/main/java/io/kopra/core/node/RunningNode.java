@@ -5,6 +5,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.MessageSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
@@ -32,7 +33,7 @@ import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
-import io.kopra.core.wire.FieldReader;
+import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.List;
 import java.util.Objects;
@@ -289,10 +290,8 @@ final class RunningNode implements Membership.Host {
             detector.recordFrame(peer);
         }
         clocks.recordFrame(frame);
-        for (FieldReader input = new FieldReader(frame.getReplicaMessages()); input.hasNext(); ) {
-            ReplicaMessage message = ReplicaMessage.readFrom(input);
-            receiveGroupMessage(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion(), message);
-        }
+        receiveGroupMessages(
+                new MessageSender(sender.getSite(), sender.getMemberId(), frame.getShardMapVersion()), frame);
         for (NodeMessage message : frame.getNodeMessagesList()) {
             if (topology.isDiskVerified()
                     || message.hasMembership()
@@ -314,30 +313,35 @@ final class RunningNode implements Membership.Host {
         }
     }
 
-    private void receiveGroupMessage(int site, int memberId, long shardMapVersion, ReplicaMessage message) {
+    private void receiveGroupMessages(MessageSender sender, Frame frame) {
+        for (BatchNotice notice : BatchNotice.decodeNotices(frame)) {
+            roles.handleNotice(sender, notice, message -> receiveGroupMessage(sender, message));
+        }
+        for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
+            receiveGroupMessage(sender, message);
+        }
+    }
+
+    private void receiveGroupMessage(MessageSender sender, ReplicaMessage message) {
         Replica cached = replicas.findReplica(message.groupId());
         if (cached != null) {
-            handleIfFromVoter(cached, site, memberId, shardMapVersion, message);
+            handleIfFromVoter(cached, sender, message);
         } else if (!replicas.isBacklogged()) {
-            int incarnation = peerRecords.getIncarnation(memberId);
+            int incarnation = peerRecords.getIncarnation(sender.memberId());
             replicas.withReplica(message.groupId(), replica -> {
                 // A sender that restarted during the load may already hold a grant that excludes its earlier messages.
-                if (peerRecords.getIncarnation(memberId) == incarnation) {
-                    handleIfFromVoter(replica, site, memberId, shardMapVersion, message);
+                if (peerRecords.getIncarnation(sender.memberId()) == incarnation) {
+                    handleIfFromVoter(replica, sender, message);
                 }
             });
         }
     }
 
     /** Handles {@code message} if both ends vote in the group's shard, in the same epoch. */
-    private void handleIfFromVoter(
-            Replica replica, int site, int memberId, long shardMapVersion, ReplicaMessage message) {
+    private void handleIfFromVoter(Replica replica, MessageSender sender, ReplicaMessage message) {
         VoterSet voters = localVoter.findVoters(replica);
-        if (voters != null
-                && shardMapVersion >= voters.getEpoch()
-                && voters.getMemberId(site) == memberId
-                && voters.isVoting(site)) {
-            roles.handleGroupMessage(replica, voters, site, message);
+        if (voters != null && sender.isVoterIn(voters)) {
+            roles.handleGroupMessage(replica, voters, sender.site(), message);
         }
     }
 
@@ -398,9 +402,10 @@ final class RunningNode implements Membership.Host {
             ReplicaMessage message = messenger.pollLocalMessage();
             if (message != null) {
                 receiveGroupMessage(
-                        topology.getSite(),
-                        topology.getMemberId(),
-                        getShardMap().getVersion(),
+                        new MessageSender(
+                                topology.getSite(),
+                                topology.getMemberId(),
+                                getShardMap().getVersion()),
                         message);
                 continue;
             }

@@ -1,11 +1,7 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.coordinator.ChangeLog;
-import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.RecipientSites;
-import io.kopra.core.environment.Lane;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
@@ -17,7 +13,6 @@ import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.proto.Skip;
-import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.LocalVoter;
@@ -27,48 +22,41 @@ import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Accept;
-import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Committed;
-import io.kopra.core.wire.Settled;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The voter's side of the protocol: promises, accepts and commit notices. Every vote is sent after its sync. */
 public final class Acceptor {
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
-    private final Messenger messenger;
     private final GroupMessenger groupMessenger;
     private final BatchWriter batches;
     private final ReplicaLog replicaLog;
     private final ShardTerms terms;
-    private final ChangeLog changeLog;
-    private final LeaseGrantor grantor;
+    private final VoteSender votes;
+    private final BatchFollower batchFollower;
     private final Retention retention;
     private final Learner learner;
 
     public Acceptor(
             NodeRuntime runtime,
             LocalVoter localVoter,
-            Messenger messenger,
             GroupMessenger groupMessenger,
             BatchWriter batches,
             ReplicaLog replicaLog,
             ShardTerms terms,
-            ChangeLog changeLog,
-            LeaseGrantor grantor,
+            VoteSender votes,
+            BatchFollower batchFollower,
             Retention retention,
             Learner learner) {
         this.runtime = runtime;
         this.localVoter = localVoter;
-        this.messenger = messenger;
         this.groupMessenger = groupMessenger;
         this.batches = batches;
         this.replicaLog = replicaLog;
         this.terms = terms;
-        this.changeLog = changeLog;
-        this.grantor = grantor;
+        this.votes = votes;
+        this.batchFollower = batchFollower;
         this.retention = retention;
         this.learner = learner;
     }
@@ -118,12 +106,14 @@ public final class Acceptor {
                 Math.min(nextPosition - accept.firstPosition(), accept.entries().size());
         List<Entry> newEntries =
                 accept.entries().subList(knownCount, accept.entries().size());
-        acceptEntries(
-                replica,
-                ballot,
-                nextPosition,
-                newEntries,
-                new RecipientSites(accept.readerSites(), accept.successorSites(), accept.skippedSites()));
+        replicaLog.logAccept(replica, ballot, nextPosition, newEntries);
+        RecipientSites recipients =
+                new RecipientSites(accept.readerSites(), accept.successorSites(), accept.skippedSites());
+        if (accept.batchId() == Accept.NO_BATCH
+                || newEntries.isEmpty()
+                || !batchFollower.tryAddProposal(replica, accept, recipients)) {
+            votes.sendVoteAfterSync(replica, !newEntries.isEmpty(), recipients);
+        }
         if (retention.logProgress(replica, accept.commitPosition(), accept.stablePosition())) {
             retention.reportApplied(replica, ballot.getSite());
         }
@@ -156,12 +146,7 @@ public final class Acceptor {
     void acceptEntries(
             Replica replica, Ballot ballot, long firstPosition, List<Entry> entries, RecipientSites recipients) {
         replicaLog.logAccept(replica, ballot, firstPosition, entries);
-        Mark logEnd = replica.getLogEnd();
-        boolean hasEntries = !entries.isEmpty();
-        batches.runAfterSync(() -> {
-            changeLog.addAccept(replica, logEnd, hasEntries, recipients);
-            sendAccepted(replica, logEnd, recipients);
-        });
+        votes.sendVoteAfterSync(replica, !entries.isEmpty(), recipients);
     }
 
     private void markMissedEntries(Replica replica, Accept accept) {
@@ -169,39 +154,8 @@ public final class Acceptor {
                 accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
         replicaLog.logMarkIfBehind(replica, missed);
         if (SiteSets.contains(accept.readerSites() | accept.successorSites(), localVoter.getSite())) {
-            replica.addPin();
-            batches.runAfterSync(() -> {
-                replica.removePin();
-                sendAccepted(replica, missed, null);
-            });
+            votes.sendReceiptAfterSync(replica, missed);
         }
-    }
-
-    /** Sends a vote, or the receipt for a mark if {@code recipients} is null. */
-    private void sendAccepted(Replica replica, Mark logEnd, @Nullable RecipientSites recipients) {
-        VoterSet voters = localVoter.findVoters(replica);
-        if (voters == null) {
-            return;
-        }
-        int leaderSite = logEnd.getBallot().getSite();
-        int substituteSites = recipients == null ? 0 : grantor.findSubstituteSites(voters, recipients);
-        Activity activity = replica.getActivity();
-        int otherReaderSites = recipients == null ? 0 : SiteSets.remove(recipients.readerSites(), leaderSite);
-        List<Integer> grantLeftMicros = (otherReaderSites | substituteSites) == 0
-                ? List.of()
-                : IntStream.range(0, voters.getSiteCount())
-                        .mapToObj(site -> (int) Math.ceilDiv(grantor.getGrantLeftNanos(voters, site), 1000))
-                        .toList();
-        Accepted accepted = new Accepted(
-                replica.getGroupId(),
-                logEnd.getBallot(),
-                logEnd.getPosition(),
-                recipients == null,
-                activity.hasServedRead,
-                substituteSites,
-                grantLeftMicros);
-        activity.hasServedRead = false;
-        messenger.sendToSites(voters, SiteSets.of(leaderSite), Lane.LIVE, accepted);
     }
 
     public void handleCommitted(Replica replica, Committed committed) {
@@ -209,18 +163,6 @@ public final class Acceptor {
             retention.logProgress(replica, committed.position(), 0);
             retention.reportApplied(replica, committed.ballot().getSite());
         }
-    }
-
-    public void handleSettled(Replica replica, Settled settled) {
-        long commitPosition = 0;
-        Mark held = settled.held();
-        if (held != null) {
-            changeLog.recordHeldAccept(replica, held, settled.heldSites());
-            if (Ballots.isSame(held.getBallot(), replica.getAcceptedBallot())) {
-                commitPosition = held.getPosition();
-            }
-        }
-        retention.logProgress(replica, commitPosition, settled.stablePosition());
     }
 
     private boolean rejectIfSuperseded(Replica replica, Ballot ballot) {

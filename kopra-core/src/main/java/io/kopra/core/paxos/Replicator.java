@@ -12,7 +12,6 @@ import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
-import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.ActiveGroups;
@@ -20,6 +19,8 @@ import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Accept;
@@ -29,15 +30,21 @@ import io.kopra.core.wire.Settled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's side of the protocol: sends entries, commits them, and tells the voters what they may drop. */
+/**
+ * The leader's side of the protocol: sends entries, commits them, and tells the voters what they may drop. An ordinary
+ * proposal joins those of other groups in {@link BatchLeader}. Any other gives its group a {@link Replication}.
+ */
 public final class Replicator {
     /** A busy group stops waiting for a slow voter once it is this many positions ahead of it. */
     private static final int MAX_UNSETTLED_ENTRIES = 256;
 
+    /** A group with a longer tail has many entries in each proposal, and gains nothing from a batch. */
+    private static final int MAX_BATCHED_TAIL_ENTRIES = 16;
+
     /** The state of a leader from its first uncommitted entry until every live voter has the last one. */
     private static final class Replication {
         final Ballot ballot;
-        final long adoptedPosition;
+        long adoptedPosition;
         VoteTally votes;
         long epoch;
         long settledPosition;
@@ -80,6 +87,8 @@ public final class Replicator {
     private final ClusterClocks clocks;
     private final WriteWindow window;
     private final WitnessSkipping skipping;
+    private final ReplicaLog replicaLog;
+    private final BatchLeader batchLeader;
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
     public Replicator(
@@ -89,6 +98,9 @@ public final class Replicator {
             Messenger messenger,
             GroupMessenger groupMessenger,
             BatchWriter batches,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            VoteSender votes,
             Acceptor acceptor,
             Retention retention,
             Learner learner,
@@ -106,6 +118,22 @@ public final class Replicator {
         this.clocks = clocks;
         window = new WriteWindow(runtime.intervals(), runtime.events());
         skipping = new WitnessSkipping(runtime, topology);
+        this.replicaLog = replicaLog;
+        batchLeader = new BatchLeader(
+                runtime,
+                groupMessenger,
+                batches,
+                replicas,
+                clocks,
+                votes,
+                retention,
+                window,
+                skipping,
+                this::replicateSeparately);
+    }
+
+    public BatchLeader getBatchLeader() {
+        return batchLeader;
     }
 
     public WriteWindow getWriteWindow() {
@@ -115,7 +143,7 @@ public final class Replicator {
     /** Starts to lead in the promised ballot, by proposing {@code adoptedTail} after the commit position. */
     void startLeading(Replica replica, VoterSet voters, List<Entry> adoptedTail, boolean expectsWrite) {
         long firstPosition = replica.getCommitPosition() + 1;
-        RecipientSites recipients = computeRecipients(replica, replica.getCommitPosition(), adoptedTail, 0);
+        RecipientSites recipients = Accepts.computeRecipients(replica, replica.getCommitPosition(), adoptedTail, 0);
         acceptor.acceptEntries(replica, replica.getPromisedBallot(), firstPosition, adoptedTail, recipients);
         Replication replication = startReplication(replica, voters, VoteTally.NO_POSITION);
         // With no tail to commit, the first write announces the ballot. If there is none, the retry does.
@@ -126,6 +154,60 @@ public final class Replicator {
 
     /** Appends {@code entries} to the log of a group that this node leads. */
     public void proposeEntries(Replica replica, List<Entry> entries) {
+        if (!tryProposeInBatch(replica, entries)) {
+            proposeSeparately(replica, entries);
+        }
+    }
+
+    private boolean tryProposeInBatch(Replica replica, List<Entry> entries) {
+        Replication replication = findReplication(replica);
+        // A new leader's replication has only its ballot to announce, which the batch then does to every voter.
+        boolean isAnnouncing = replication != null
+                && !replica.hasTail()
+                && replication.settledPosition == VoteTally.NO_POSITION
+                && replication.adoptedPosition == replica.getLastPosition();
+        if ((replication != null && !isAnnouncing)
+                || !isOrdinaryProposal(replica, entries)
+                || (!replica.hasOpenProposals() && findLaggingSites(replica) != 0)) {
+            return false;
+        }
+        VoterSet voters = localVoter.getVoters(replica);
+        int skippedSites = isAnnouncing ? 0 : skipping.chooseSkippedSites(replica, voters, entries);
+        if (!batchLeader.canExtendTail(replica, skippedSites)) {
+            return false;
+        }
+        replications.removeState(replica);
+
+        Placement placement = replica.getPlacement();
+        RecipientSites sites =
+                new RecipientSites(placement.getReaderSites(), placement.getSuccessorSites(), skippedSites);
+        long firstPosition = replica.getLastPosition() + 1;
+        replicaLog.logAccept(replica, replica.getPromisedBallot(), firstPosition, entries);
+        batchLeader.sendProposal(
+                replica,
+                new BatchLeader.Recipients(
+                        voters, sites, placement.getFullSites(), voters.getStandbyPeerSites(replica.getShard())),
+                Accepts.createAccept(replica, firstPosition, sites, !voters.hasWritableMajority(runtime.isDiskFull())));
+        return true;
+    }
+
+    /** Returns whether {@code entries} are few and small, and keep a placement in which only full sites have rows. */
+    private boolean isOrdinaryProposal(Replica replica, List<Entry> entries) {
+        Placement placement = replica.getPlacement();
+        if (replica.getLastPosition() - replica.getCommitPosition() + entries.size() > MAX_BATCHED_TAIL_ENTRIES
+                || placement.getPromotedSites() != 0
+                || !SiteSets.contains(placement.getFullSites(), localVoter.getSite())) {
+            return false;
+        }
+        for (Entry entry : entries) {
+            if (!entry.getState().getPlacement().equals(placement)) {
+                return false;
+            }
+        }
+        return Messenger.selectLane(Math.toIntExact(Accepts.countBytes(entries))) == Lane.LIVE;
+    }
+
+    private void proposeSeparately(Replica replica, List<Entry> entries) {
         boolean isIdle = !replica.hasTail() && findReplication(replica) == null;
         Replication replication = resumeReplication(replica);
         long firstPosition = replica.getLastPosition() + 1;
@@ -148,9 +230,9 @@ public final class Replicator {
             replication.sampledPosition = replication.timedPosition;
         }
         RecipientSites recipients =
-                computeRecipients(replica, replica.getLastPosition(), entries, replication.skippedSites);
+                Accepts.computeRecipients(replica, replica.getLastPosition(), entries, replication.skippedSites);
         acceptor.acceptEntries(replica, replication.ballot, firstPosition, entries, recipients);
-        replication.tailBytes += countBytes(entries);
+        replication.tailBytes += Accepts.countBytes(entries);
         int pushedSites = lacksLongLog ? 0 : laggingSites;
         int excludedSites = replication.skippedSites | pushedSites | findOmittedSites(replica);
         sendAccept(replica, replication, getFollowerSites() & ~excludedSites, firstPosition);
@@ -203,13 +285,19 @@ public final class Replicator {
                     if (!replica.hasTail() || !replication.equals(findReplication(replica))) {
                         return;
                     }
-                    if (replication.votes.getMajorityPosition() < position && replication.skippedSites != 0) {
-                        runtime.countEvent(EventCounts.Event.HEDGES);
-                        skipping.markLate(fullSites & ~replication.votes.getAcceptedSites(position));
-                        includeWitnesses(replica, replication);
+                    if (replication.votes.getMajorityPosition() < position) {
+                        hedgeLateVotes(replica, replication, fullSites & ~replication.votes.getAcceptedSites(position));
                     }
                     scheduleHedge(replica, replication);
                 });
+    }
+
+    private void hedgeLateVotes(Replica replica, Replication replication, int lateSites) {
+        if (replication.skippedSites != 0) {
+            runtime.countEvent(EventCounts.Event.HEDGES);
+            skipping.markLate(lateSites);
+            includeWitnesses(replica, replication);
+        }
     }
 
     /** Sends the tail to the witnesses that were left out of it. */
@@ -248,10 +336,28 @@ public final class Replicator {
     private Replication startReplication(Replica replica, VoterSet voters, long knownPosition) {
         Replication replication = new Replication(replica, voters, knownPosition, runtime.getNowNanos());
         if (replica.hasTail()) {
-            replication.tailBytes = countBytes(replica.copyEntriesFrom(replica.getCommitPosition() + 1));
+            replication.tailBytes = Accepts.countBytes(replica.copyEntriesFrom(replica.getCommitPosition() + 1));
         }
         replications.putState(replica, replication);
+        BatchLeader.DetachedTail tail = batchLeader.detachTail(replica, replication.votes);
+        if (tail != null) {
+            replication.adoptedPosition = replica.getCommitPosition();
+            replication.epoch = tail.epoch();
+            replication.skippedSites = tail.skippedSites();
+            replication.progressNanos = tail.sentNanos();
+            discardVotesOfOldEpoch(replica, replication, voters);
+            scheduleHedge(replica, replication);
+        }
         return replication;
+    }
+
+    /** See {@link BatchLeader.Fallback}. */
+    private void replicateSeparately(Replica replica, int lateSites) {
+        Replication replication = resumeReplication(replica);
+        if (lateSites != 0) {
+            hedgeLateVotes(replica, replication, lateSites);
+        }
+        advanceReplication(replica);
     }
 
     /** Returns the group's replication, after dropping it if leadership is lost, or its votes if the epoch is over. */
@@ -264,29 +370,37 @@ public final class Replicator {
             replications.removeState(replica);
             return null;
         }
-        VoterSet voters = localVoter.getVoters(replica);
+        discardVotesOfOldEpoch(replica, replication, localVoter.getVoters(replica));
+        return replication;
+    }
+
+    private void discardVotesOfOldEpoch(Replica replica, Replication replication, VoterSet voters) {
         if (replication.epoch != voters.getEpoch()) {
             replication.epoch = voters.getEpoch();
             replication.votes = new VoteTally(voters.getSiteCount(), VoteTally.NO_POSITION);
             requestMissingVotes(replica, replication);
         }
-        return replication;
     }
 
     public boolean isReplicating(Replica replica) {
-        return findReplication(replica) != null;
+        return replica.hasOpenProposals() || findReplication(replica) != null;
     }
 
     /** Returns the position that a leader must have committed before it serves a current read. */
     public long getReadPosition(Replica replica) {
-        if (!replica.hasTail()) {
+        if (!replica.hasTail() || replica.getTailBatchId() != Accept.NO_BATCH) {
             return replica.getCommitPosition();
         }
         return Math.max(replica.getCommitPosition(), resumeReplication(replica).adoptedPosition);
     }
 
     public long getTailBytes(Replica replica) {
-        return replica.hasTail() ? resumeReplication(replica).tailBytes : 0;
+        if (!replica.hasTail()) {
+            return 0;
+        }
+        return replica.getTailBatchId() == Accept.NO_BATCH
+                ? resumeReplication(replica).tailBytes
+                : Accepts.countBytes(replica.copyEntriesFrom(replica.getCommitPosition() + 1));
     }
 
     private void sendAccept(Replica replica, Replication replication, int sites, long firstPosition) {
@@ -298,41 +412,19 @@ public final class Replicator {
     }
 
     private Accept createAccept(Replica replica, long firstPosition, int skippedSites) {
-        RecipientSites recipients = computeRecipients(replica, replica.getLastPosition(), List.of(), skippedSites);
-        boolean permitsSkip = skippedSites == 0
-                && firstPosition == replica.getStablePosition() + 1
-                && firstPosition == replica.getCommitPosition() + 1;
-        return new Accept(
-                replica.getGroupId(),
-                replica.getPromisedBallot(),
+        return Accepts.createAccept(
+                replica,
                 firstPosition,
-                replica.copyEntriesFrom(firstPosition),
-                replica.getCommitPosition(),
-                replica.getStablePosition(),
-                recipients.readerSites(),
-                recipients.successorSites(),
-                skippedSites,
-                !localVoter.getVoters(replica).hasWritableMajority(runtime.isDiskFull()),
-                permitsSkip ? replica.getState() : null);
-    }
-
-    /** Collects the readers and successors from the commit position through {@code lastPosition}, and of {@code entries}. */
-    private static RecipientSites computeRecipients(
-            Replica replica, long lastPosition, List<Entry> entries, int skippedSites) {
-        int readerSites = 0;
-        int successorSites = 0;
-        for (long position = replica.getCommitPosition(); position <= lastPosition + entries.size(); position++) {
-            GroupState state = position <= lastPosition
-                    ? replica.getStateAt(position)
-                    : entries.get((int) (position - lastPosition - 1)).getState();
-            readerSites |= state.getPlacement().getReaderSites();
-            successorSites |= state.getPlacement().getSuccessorSites();
-        }
-        return new RecipientSites(readerSites, successorSites, skippedSites);
+                Accepts.computeRecipients(replica, replica.getLastPosition(), List.of(), skippedSites),
+                !localVoter.getVoters(replica).hasWritableMajority(runtime.isDiskFull()));
     }
 
     public void handleAccepted(Replica replica, int site, Accepted accepted) {
-        Replication replication = findReplication(replica);
+        // A receipt, or a vote that is not in the proposal's batch, takes the proposal out of that.
+        boolean isForTail = accepted.position() > replica.getCommitPosition()
+                && Ballots.isSame(accepted.ballot(), replica.getPromisedBallot())
+                && localVoter.isLeading(replica);
+        Replication replication = isForTail ? resumeReplication(replica) : findReplication(replica);
         if (replication != null && Ballots.isSame(replication.ballot, accepted.ballot())) {
             replication.votes.recordAccepted(
                     site, accepted, accepted.grantLeftMicros().isEmpty() ? 0 : clocks.getLeaseNanos());
@@ -346,7 +438,7 @@ public final class Replicator {
                     && replication.votes.getMajorityPosition() >= replication.timedPosition) {
                 long roundTripNanos =
                         localVoter.getVoters(replica).getRoundTripMicros(localVoter.getSite(), site) * 1000L;
-                window.recordDelay(runtime.getNowNanos() - replication.timedNanos - roundTripNanos);
+                window.recordDelay(runtime.getNowNanos() - replication.timedNanos - roundTripNanos, 1);
                 replication.timedPosition = 0;
             }
             advanceReplication(replica);
@@ -459,6 +551,7 @@ public final class Replicator {
 
     /** Retries the groups that have made no progress, and stops waiting for slow voters. Called once per tick. */
     public void retryReplications() {
+        batchLeader.expireBatches();
         long nowNanos = runtime.getNowNanos();
         replications.visitStates((replica, replication) -> {
             if (!advanceReplication(replica) || replications.findState(replica) == null) {
@@ -487,7 +580,7 @@ public final class Replicator {
                     replication.ballot,
                     nextPosition,
                     List.of(),
-                    computeRecipients(replica, replica.getLastPosition(), List.of(), 0));
+                    Accepts.computeRecipients(replica, replica.getLastPosition(), List.of(), 0));
         }
         int liveFollowers = localVoter.getVoters(replica).getLiveSites() & getFollowerSites();
         sendAccept(replica, replication, missingSites & liveFollowers, nextPosition);
@@ -495,13 +588,5 @@ public final class Replicator {
 
     private int getFollowerSites() {
         return ~SiteSets.of(localVoter.getSite());
-    }
-
-    private static long countBytes(List<Entry> entries) {
-        long byteCount = 0;
-        for (Entry entry : entries) {
-            byteCount += entry.getSerializedSize();
-        }
-        return byteCount;
     }
 }

@@ -1,11 +1,15 @@
 package io.kopra.core.paxos;
 
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.coordinator.RecipientSites;
+import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AppliedQuery;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.BatchWriter;
@@ -14,7 +18,9 @@ import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.TicketQueue;
 import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.Settled;
 
 /**
@@ -30,25 +36,28 @@ public final class Retention {
     private final GroupMessenger groupMessenger;
     private final BatchWriter batches;
     private final ReplicaLog replicaLog;
+    private final ChangeLog changeLog;
 
     public Retention(
             NodeRuntime runtime,
             LocalVoter localVoter,
             GroupMessenger groupMessenger,
             BatchWriter batches,
-            ReplicaLog replicaLog) {
+            ReplicaLog replicaLog,
+            ChangeLog changeLog) {
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.groupMessenger = groupMessenger;
         this.batches = batches;
         this.replicaLog = replicaLog;
+        this.changeLog = changeLog;
     }
 
     /**
      * Commits the tail through {@code commitPosition} and trims through {@code stablePosition}, as far as the log goes.
      * Returns whether the commit position moved.
      */
-    boolean logProgress(Replica replica, long commitPosition, long stablePosition) {
+    public boolean logProgress(Replica replica, long commitPosition, long stablePosition) {
         long newCommit = Math.clamp(commitPosition, replica.getCommitPosition(), replica.getLastPosition());
         long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
         boolean isCommitAdvanced = newCommit > replica.getCommitPosition();
@@ -57,6 +66,35 @@ public final class Retention {
             dropRowsIfDemoted(replica);
         }
         return isCommitAdvanced;
+    }
+
+    public void handleSettled(Replica replica, Settled settled) {
+        long commitPosition = 0;
+        Mark held = settled.held();
+        if (held != null) {
+            changeLog.recordHeldAccept(replica, held, settled.heldSites());
+            if (Ballots.isSame(held.getBallot(), replica.getAcceptedBallot())) {
+                commitPosition = held.getPosition();
+            }
+        }
+        logProgress(replica, commitPosition, settled.stablePosition());
+    }
+
+    /** Like {@link #handleSettled}, for a proposal in a batch. */
+    void settleProposal(ProposalBatch.Proposal proposal, RecipientSites recipients, BatchNotice.Settlement settlement) {
+        Replica replica = proposal.replica;
+        changeLog.recordHeldAccept(proposal.listTicket, settlement.heldSites() | recipients.skippedSites());
+        Activity activity = replica.findActivity();
+        // The report also covers an accept that is listed later, and the earlier ones that were in no batch.
+        if (proposal.listTicket == TicketQueue.NO_TICKET
+                || (activity != null && activity.acceptTicket != TicketQueue.NO_TICKET)) {
+            changeLog.recordHeldAccept(
+                    replica, Ballots.createMark(proposal.ballot, proposal.position), settlement.heldSites());
+        }
+        logProgress(
+                replica,
+                Ballots.isSame(proposal.ballot, replica.getAcceptedBallot()) ? proposal.position : 0,
+                settlement.isStable() ? proposal.position : 0);
     }
 
     private void dropRowsIfDemoted(Replica replica) {
@@ -100,7 +138,7 @@ public final class Retention {
         }
     }
 
-    private boolean isFullReplica(Replica replica) {
+    boolean isFullReplica(Replica replica) {
         return replica.hasRows() && Placements.isRowSite(replica.getPlacement(), localVoter.getSite());
     }
 
@@ -138,6 +176,14 @@ public final class Retention {
         logProgress(replica, 0, applied.stablePosition());
         if (applied.endsCatchUp()) {
             queryApplied(replica, ~SiteSets.of(site));
+        }
+    }
+
+    /** Records that the full replicas at {@code sites} have durably applied {@code position}. */
+    void recordAppliedSites(Replica replica, VoterSet voters, int sites, long position) {
+        long[] positions = getAppliedPositions(replica, voters);
+        for (int site = 0; site < positions.length; site++) {
+            positions[site] = Math.max(positions[site], SiteSets.contains(sites, site) ? position : 0);
         }
     }
 

@@ -28,14 +28,14 @@ public final class WriteWindow {
         maxQueueingNanos = intervals.getTickNanos() / 2;
     }
 
-    /** Counts an entry that reached a majority {@code queueingNanos} later than the network alone would allow. */
-    void recordDelay(long queueingNanos) {
-        events.countEvent(EventCounts.Event.TIMED_WRITES);
-        events.countEvents(EventCounts.Event.LATE_WRITES, queueingNanos > lateNanos ? 1 : 0);
+    /** Counts proposals that reached a majority {@code queueingNanos} later than the network alone would allow. */
+    void recordDelay(long queueingNanos, int proposalCount) {
+        events.countEvents(EventCounts.Event.TIMED_WRITES, proposalCount);
+        events.countEvents(EventCounts.Event.LATE_WRITES, queueingNanos > lateNanos ? proposalCount : 0);
         if (queueingNanos > maxQueueingNanos) {
-            delayedCount++;
+            delayedCount += proposalCount;
         } else {
-            promptCount++;
+            promptCount += proposalCount;
         }
     }
 

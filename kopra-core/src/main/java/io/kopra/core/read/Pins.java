@@ -3,6 +3,7 @@ package io.kopra.core.read;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
@@ -11,6 +12,7 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.FieldReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -68,6 +70,10 @@ final class Pins {
             state = replica.getState();
             groupKey = replica.getGroupKey();
             unwrittenEffects = replica.copyUnwrittenEffects();
+            // Small effects share the memory of their frame, which no pin must keep.
+            unwrittenEffects.replaceAll(effects -> effects.size() > FieldReader.MAX_SHARED_INPUT_BYTES
+                    ? effects
+                    : UnsafeByteOperations.unsafeWrap(effects.toByteArray()));
         }
 
         /** Each read of the pin decodes its effects. */

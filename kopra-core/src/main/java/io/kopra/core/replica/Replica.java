@@ -3,6 +3,7 @@ package io.kopra.core.replica;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
+import io.kopra.core.environment.CacheLines;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.Placements;
@@ -100,6 +101,8 @@ public final class Replica {
     boolean isCold;
 
     int pinCount;
+    private int openProposalCount;
+    private long tailBatchId;
     boolean isReferenced;
     boolean isChanged;
     boolean isIndexRequested;
@@ -214,6 +217,10 @@ public final class Replica {
         this.historyOffset = historyOffset;
     }
 
+    public @Nullable Activity findActivity() {
+        return activity;
+    }
+
     public Activity getActivity() {
         if (activity == null) {
             activity = new Activity();
@@ -237,6 +244,58 @@ public final class Replica {
 
     public boolean isPinned() {
         return pinCount > 0;
+    }
+
+    /** Pins this replica for a batch of proposals, until the matching {@link #removeOpenProposal}. */
+    public void addOpenProposal() {
+        openProposalCount++;
+        pinCount++;
+    }
+
+    public void removeOpenProposal() {
+        openProposalCount--;
+        pinCount--;
+    }
+
+    public boolean hasOpenProposals() {
+        return openProposalCount > 0;
+    }
+
+    /** Returns whether a role has state for this group in its {@link ActiveGroups}. */
+    public boolean hasRoleState() {
+        return firstSlot != null;
+    }
+
+    /** Returns whether the only unfinished work is on entries, and a batch's timeout will find it if it is overdue. */
+    public boolean isWorkInBatch() {
+        return openProposalCount > 0
+                && storedWorkKinds == 0
+                && (workKinds & ~(WorkKind.TAIL.getMask() | WorkKind.RETAINED.getMask())) == 0;
+    }
+
+    /** Returns the batch of this leader's latest proposal if its whole tail is in batches, and otherwise 0. */
+    public long getTailBatchId() {
+        return tailBatchId;
+    }
+
+    public void setTailBatchId(long tailBatchId) {
+        this.tailBatchId = tailBatchId;
+    }
+
+    /** Loads a field in each of this object's cache lines. The result is for {@link CacheLines#retainLoad}. */
+    public long prefetchFields() {
+        return shard + commitPosition + storedStart + evictionTicket + pinCount + (activity == null ? 0 : 1);
+    }
+
+    /** Like {@link #prefetchFields}, for the objects that committing or trimming the last entry reads. */
+    public long prefetchLog() {
+        Entry entry = heapEntries == null || heapEntries.isEmpty() ? Entry.getDefaultInstance() : heapEntries.getLast();
+        GroupState entryState = entry.getState();
+        return groupId.charAt(0)
+                + entry.getEffects().size()
+                + entryState.getOutboxMessageCount()
+                + entryState.getRunningGeneration()
+                + entryState.getPlacement().getFullSites();
     }
 
     /** Returns the lowest position whose entry is on the heap; older retained entries are in the store. */

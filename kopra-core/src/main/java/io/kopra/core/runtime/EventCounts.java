@@ -12,6 +12,8 @@ public final class EventCounts {
         OVERLOAD_REFUSALS,
         FORWARDED_REQUESTS,
         COMMITS,
+        BATCHED_COMMITS,
+        PROPOSAL_BATCHES,
         ELECTIONS,
         RESUMED_ROUNDS,
         STARTED_TERMS,

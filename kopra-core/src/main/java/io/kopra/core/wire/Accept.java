@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedSites the witnesses that do not get this message. Change lists for them omit it.
  * @param usesDiskReserve too few voters have free disk space, so those without must accept as well
  * @param stableState present if everything before {@code firstPosition} is stable, so that a witness can skip to there
+ * @param batchId the batch whose {@link BatchNotice}s refer to this message by {@code batchIndex}, or {@link #NO_BATCH}
  */
 public record Accept(
         String groupId,
@@ -27,8 +28,29 @@ public record Accept(
         int successorSites,
         int skippedSites,
         boolean usesDiskReserve,
-        @Nullable GroupState stableState)
+        @Nullable GroupState stableState,
+        long batchId,
+        int batchIndex)
         implements ReplicaMessage {
+    public static final long NO_BATCH = 0;
+
+    public Accept assignBatch(long newBatchId, int newBatchIndex) {
+        return new Accept(
+                groupId,
+                ballot,
+                firstPosition,
+                entries,
+                commitPosition,
+                stablePosition,
+                readerSites,
+                successorSites,
+                skippedSites,
+                usesDiskReserve,
+                stableState,
+                newBatchId,
+                newBatchIndex);
+    }
+
     @Override
     public Kind getKind() {
         return Kind.ACCEPT;
@@ -46,9 +68,9 @@ public record Accept(
     @Override
     public void writeFields(FieldWriter output) {
         output.writeString(groupId)
-                .writeMessage(ballot)
+                .writeBallot(ballot)
                 .writeLong(firstPosition)
-                .writeMessages(entries)
+                .writeEntries(entries)
                 .writeLong(commitPosition)
                 .writeLong(stablePosition)
                 .writeInt(readerSites)
@@ -59,20 +81,23 @@ public record Accept(
         if (stableState != null) {
             output.writeMessage(stableState);
         }
+        output.writeLong(batchId).writeInt(batchIndex);
     }
 
     static Accept readFields(FieldReader input) {
         return new Accept(
                 input.readString(),
-                input.readMessage(Ballot.parser()),
+                input.readBallot(),
                 input.readLong(),
-                input.readMessages(Entry.parser()),
+                input.readEntries(),
                 input.readLong(),
                 input.readLong(),
                 input.readInt(),
                 input.readInt(),
                 input.readInt(),
                 input.readBoolean(),
-                input.readBoolean() ? input.readMessage(GroupState.parser()) : null);
+                input.readBoolean() ? input.readMessage(GroupState.parser()) : null,
+                input.readLong(),
+                input.readInt());
     }
 }

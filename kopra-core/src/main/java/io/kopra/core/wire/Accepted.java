@@ -28,7 +28,7 @@ public record Accepted(
     @Override
     public void writeFields(FieldWriter output) {
         output.writeString(groupId)
-                .writeMessage(ballot)
+                .writeBallot(ballot)
                 .writeLong(position)
                 .writeBoolean(isMark)
                 .writeBoolean(hasServedRead)
@@ -39,7 +39,7 @@ public record Accepted(
     static Accepted readFields(FieldReader input) {
         return new Accepted(
                 input.readString(),
-                input.readMessage(Ballot.parser()),
+                input.readBallot(),
                 input.readLong(),
                 input.readBoolean(),
                 input.readBoolean(),

@@ -11,10 +11,10 @@ public record Committed(String groupId, Ballot ballot, long position) implements
 
     @Override
     public void writeFields(FieldWriter output) {
-        output.writeString(groupId).writeMessage(ballot).writeLong(position);
+        output.writeString(groupId).writeBallot(ballot).writeLong(position);
     }
 
     static Committed readFields(FieldReader input) {
-        return new Committed(input.readString(), input.readMessage(Ballot.parser()), input.readLong());
+        return new Committed(input.readString(), input.readBallot(), input.readLong());
     }
 }

@@ -5,7 +5,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.model.Ballots;
 import io.kopra.core.model.InvariantViolationError;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +18,15 @@ import java.util.stream.Stream;
 
 /** Reads what a {@link FieldWriter} wrote. TLS or a checksum has verified the bytes, so malformed ones are a bug. */
 public final class FieldReader {
+    /** A field shares the memory of an input up to this size, which bounds what a small entry keeps from collection. */
+    public static final int MAX_SHARED_INPUT_BYTES = 128 << 10;
+
+    private final ByteString bytes;
     private final CodedInputStream input;
+    private Ballot lastBallot = Ballots.NONE;
 
     public FieldReader(ByteString bytes) {
+        this.bytes = bytes;
         input = bytes.newCodedInput();
     }
 
@@ -66,12 +77,53 @@ public final class FieldReader {
         }
     }
 
-    public <T extends MessageLite> List<T> readMessages(Parser<T> parser) {
-        List<T> messages = new ArrayList<>(1);
-        for (int count = readInt(); count > 0; count--) {
-            messages.add(readMessage(parser));
+    /** Returns a shared instance. Consecutive messages of a frame mostly have the same ballot. */
+    public Ballot readBallot() {
+        int round = readInt();
+        int term = readInt();
+        int site = readInt();
+        int memberId = readInt();
+        int incarnation = readInt();
+        if (round != lastBallot.getRound()
+                || term != lastBallot.getTerm()
+                || site != lastBallot.getSite()
+                || memberId != lastBallot.getMemberId()
+                || incarnation != lastBallot.getIncarnation()) {
+            lastBallot = Ballots.internBallot(Ballot.newBuilder()
+                    .setRound(round)
+                    .setTerm(term)
+                    .setSite(site)
+                    .setMemberId(memberId)
+                    .setIncarnation(incarnation)
+                    .build());
         }
-        return messages;
+        return lastBallot;
+    }
+
+    public List<Entry> readEntries() {
+        List<Entry> entries = new ArrayList<>(1);
+        for (int count = readInt(); count > 0; count--) {
+            entries.add(Entry.newBuilder()
+                    .setState(readMessage(GroupState.parser()))
+                    .setEffects(readBytes())
+                    .build());
+        }
+        return entries;
+    }
+
+    /** The result shares the input's memory if that is small, or if the field is most of it. */
+    public ByteString readBytes() {
+        int byteCount = readInt();
+        int offset = input.getTotalBytesRead();
+        try {
+            if (bytes.size() > Math.max(MAX_SHARED_INPUT_BYTES, byteCount + byteCount / 8)) {
+                return UnsafeByteOperations.unsafeWrap(input.readRawBytes(byteCount));
+            }
+            input.skipRawBytes(byteCount);
+            return bytes.substring(offset, offset + byteCount);
+        } catch (IOException e) {
+            throw createViolation(e);
+        }
     }
 
     private InvariantViolationError createViolation(IOException cause) {

@@ -4,25 +4,36 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
-import java.io.ByteArrayOutputStream;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 
-/** A reusable buffer of fields with no tags, which {@link FieldReader} reads in the same order. Integers are varints. */
+/**
+ * A sequence of fields with no tags, which {@link FieldReader} reads in the same order. Integers are varints. Small
+ * fields are appended to a chunk that is never overwritten, and payloads are shared, so the result needs no copy.
+ */
 public final class FieldWriter {
-    /** A larger buffer is released after one use. */
-    private static final int MAX_RETAINED_BYTES = 256 << 10;
-
     private static final int CHUNK_BYTES = 4096;
+    private static final int MAX_VARINT_BYTES = 10;
+    private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
-    private SharingBuffer buffer = new SharingBuffer();
-    private CodedOutputStream output = CodedOutputStream.newInstance(buffer, CHUNK_BYTES);
-    private int takenByteCount;
+    /** A reference costs about 100 bytes of objects. */
+    private static final int MIN_SHARED_BYTES = 256;
+
+    /** The bytes that precede those of {@link #chunk} from {@link #pieceOffset}. */
+    private final List<ByteString> pieces = new ArrayList<>();
+
+    private int pieceByteCount;
+    private byte[] chunk = new byte[0];
+    private CodedOutputStream output = CodedOutputStream.newInstance(chunk);
+    private int pieceOffset;
 
     public FieldWriter writeLong(long value) {
         try {
-            output.writeUInt64NoTag(value);
+            reserveBytes(MAX_VARINT_BYTES).writeUInt64NoTag(value);
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -47,7 +58,23 @@ public final class FieldWriter {
 
     public FieldWriter writeString(String value) {
         try {
-            output.writeStringNoTag(value);
+            reserveBytes(MAX_VARINT_BYTES + MAX_UTF8_BYTES_PER_CHAR * value.length())
+                    .writeStringNoTag(value);
+            return this;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public FieldWriter writeBytes(ByteString value) {
+        if (value.size() >= MIN_SHARED_BYTES) {
+            writeInt(value.size());
+            finishPiece();
+            addPiece(value);
+            return this;
+        }
+        try {
+            reserveBytes(MAX_VARINT_BYTES + value.size()).writeBytesNoTag(value);
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -55,66 +82,71 @@ public final class FieldWriter {
     }
 
     public FieldWriter writeMessage(MessageLite value) {
+        if (value.getSerializedSize() > CHUNK_BYTES / 4) {
+            return writeBytes(SharingOutput.encodeMessage(value));
+        }
         try {
-            output.writeMessageNoTag(value);
+            reserveBytes(MAX_VARINT_BYTES + value.getSerializedSize()).writeMessageNoTag(value);
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    public FieldWriter writeMessages(List<? extends MessageLite> values) {
-        writeInt(values.size());
-        for (int index = 0; index < values.size(); index++) {
-            writeMessage(values.get(index));
+    public FieldWriter writeBallot(Ballot ballot) {
+        return writeInt(ballot.getRound())
+                .writeInt(ballot.getTerm())
+                .writeInt(ballot.getSite())
+                .writeInt(ballot.getMemberId())
+                .writeInt(ballot.getIncarnation());
+    }
+
+    public FieldWriter writeEntries(List<Entry> entries) {
+        writeInt(entries.size());
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            writeMessage(entry.getState()).writeBytes(entry.getEffects());
         }
         return this;
     }
 
-    /** Returns the fields written so far, and empties the buffer. */
+    /** Returns the fields written so far, and starts a new sequence. */
     public ByteString takeBytes() {
-        try {
-            output.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        ByteString bytes = buffer.takeBytes();
-        if (bytes.size() > MAX_RETAINED_BYTES) {
-            buffer = new SharingBuffer();
-            output = CodedOutputStream.newInstance(buffer, CHUNK_BYTES);
-        }
-        takenByteCount = output.getTotalBytesWritten();
+        finishPiece();
+        ByteString bytes = ByteString.copyFrom(pieces);
+        pieces.clear();
+        pieceByteCount = 0;
         return bytes;
     }
 
-    /** The stream's total may overflow, which leaves this difference correct. */
     public int getByteCount() {
-        return output.getTotalBytesWritten() - takenByteCount;
+        return pieceByteCount + output.getTotalBytesWritten() - pieceOffset;
     }
 
-    /**
-     * Refers to a large array instead of copying it, which took the event loop tens of milliseconds for a 16 MiB entry.
-     * An array that is larger than the encoder's own chunk belongs to an immutable field of a message.
-     */
-    private static final class SharingBuffer extends ByteArrayOutputStream {
-        private static final int MIN_SHARED_BYTES = 16 * CHUNK_BYTES;
-
-        private ByteString earlierBytes = ByteString.EMPTY;
-
-        @Override
-        public synchronized void write(byte[] bytes, int offset, int length) {
-            if (length < MIN_SHARED_BYTES) {
-                super.write(bytes, offset, length);
-            } else {
-                earlierBytes = takeBytes().concat(UnsafeByteOperations.unsafeWrap(bytes, offset, length));
-            }
+    private CodedOutputStream reserveBytes(int byteCount) {
+        if (output.spaceLeft() < byteCount) {
+            startChunk(Math.max(CHUNK_BYTES, byteCount));
         }
+        return output;
+    }
 
-        ByteString takeBytes() {
-            ByteString bytes = earlierBytes.concat(UnsafeByteOperations.unsafeWrap(toByteArray()));
-            earlierBytes = ByteString.EMPTY;
-            reset();
-            return bytes;
+    private void startChunk(int byteCount) {
+        finishPiece();
+        chunk = new byte[byteCount];
+        output = CodedOutputStream.newInstance(chunk);
+        pieceOffset = 0;
+    }
+
+    private void finishPiece() {
+        int endOffset = output.getTotalBytesWritten();
+        if (endOffset > pieceOffset) {
+            addPiece(UnsafeByteOperations.unsafeWrap(chunk, pieceOffset, endOffset - pieceOffset));
+            pieceOffset = endOffset;
         }
+    }
+
+    private void addPiece(ByteString piece) {
+        pieces.add(piece);
+        pieceByteCount += piece.size();
     }
 }

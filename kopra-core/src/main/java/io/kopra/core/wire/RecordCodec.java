@@ -26,9 +26,9 @@ public final class RecordCodec {
             FieldWriter output, String groupId, Ballot ballot, long firstPosition, List<Entry> entries) {
         output.writeInt(ACCEPT)
                 .writeString(groupId)
-                .writeMessage(ballot)
+                .writeBallot(ballot)
                 .writeLong(firstPosition)
-                .writeMessages(entries);
+                .writeEntries(entries);
     }
 
     /** Writes a record that has only the two positions. */
@@ -53,9 +53,9 @@ public final class RecordCodec {
                 GroupRecord.newBuilder()
                         .setGroupId(input.readString())
                         .setAccepted(AcceptedEntries.newBuilder()
-                                .setBallot(input.readMessage(Ballot.parser()))
+                                .setBallot(input.readBallot())
                                 .setFirstPosition(input.readLong())
-                                .addAllEntries(input.readMessages(Entry.parser())))
+                                .addAllEntries(input.readEntries()))
                         .build();
             case PROGRESS ->
                 GroupRecord.newBuilder()

@@ -17,7 +17,6 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.wire.RecordCodec;
-import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.check.OffsetChecker;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
@@ -64,7 +63,7 @@ final class LivenessChecker {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
-                ReplicaMessage.decodeMessages(frame).stream()
+                cluster.getNetwork().getExpander().listMessages(frame).stream()
                         .filter(message -> Messages.classifyMessage(message) != GroupMessage.KindCase.SCRUB)
                         .findFirst()
                         .ifPresent(message -> recordActivity(message.groupId()));

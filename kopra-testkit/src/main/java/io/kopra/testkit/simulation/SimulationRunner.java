@@ -52,7 +52,7 @@ public final class SimulationRunner {
      */
     public static SimulationReport traceSeed(long seed, String groupId, Consumer<String> onLine) {
         Simulation simulation = new Simulation(seed);
-        simulation.getCluster().addObserver(new Trace(simulation.getCluster().getScheduler(), groupId, onLine));
+        simulation.getCluster().addObserver(new Trace(simulation.getCluster(), groupId, onLine));
         SimulationReport report = simulation.runSimulation();
         report.failures().forEach(failure -> onLine.accept(failure.toString()));
         return report;

@@ -8,11 +8,12 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Route;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.wire.RecordCodec;
-import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.NoticeExpander;
 import io.kopra.testkit.simulation.cluster.Scheduler;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -26,11 +27,13 @@ final class Trace implements ClusterObserver {
     private static final int MAX_STRING_LENGTH = 120;
 
     private final Scheduler scheduler;
+    private final NoticeExpander expander;
     private final String groupId;
     private final Consumer<String> onLine;
 
-    Trace(Scheduler scheduler, String groupId, Consumer<String> onLine) {
-        this.scheduler = scheduler;
+    Trace(SimulatedCluster cluster, String groupId, Consumer<String> onLine) {
+        this.scheduler = cluster.getScheduler();
+        this.expander = cluster.getNetwork().getExpander();
         this.groupId = groupId;
         this.onLine = onLine;
     }
@@ -98,7 +101,7 @@ final class Trace implements ClusterObserver {
 
     private void printFrame(String event, Frame frame) {
         String routedEvent = frame.getRoute() == Route.DIRECT ? event : event + " " + frame.getRoute();
-        ReplicaMessage.decodeMessages(frame).forEach(message -> printMessage(message.groupId(), routedEvent, message));
+        expander.listMessages(frame).forEach(message -> printMessage(message.groupId(), routedEvent, message));
         for (NodeMessage message : frame.getNodeMessagesList()) {
             boolean listsGroup = message.getLeaseReply().getChanges().getChangesList().stream()
                     .anyMatch(change -> change.getGroupId().equals(groupId));

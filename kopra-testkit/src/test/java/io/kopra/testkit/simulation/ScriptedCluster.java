@@ -113,7 +113,9 @@ final class ScriptedCluster {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
-                ReplicaMessage.decodeMessages(frame)
+                cluster.getNetwork()
+                        .getExpander()
+                        .listMessages(frame)
                         .forEach(message ->
                                 sentMessages.add(new SentMessage(sender.getSite(), receiver.getSite(), message)));
             }

@@ -357,7 +357,7 @@ class StartupScenarioTest {
 
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
-                ReplicaMessage.decodeMessages(frame).stream()
+                script.cluster.getNetwork().getExpander().listMessages(frame).stream()
                         .filter(message -> sender.getSite() == C && message instanceof Accepted)
                         .map(message ->
                                 sequencesByPosition.getOrDefault(((Accepted) message).position(), Long.MAX_VALUE))

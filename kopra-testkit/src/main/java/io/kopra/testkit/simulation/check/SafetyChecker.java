@@ -17,6 +17,7 @@ import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MembershipHistory;
+import io.kopra.testkit.simulation.cluster.NoticeExpander;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
@@ -39,6 +40,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     private final List<ShardEpochs> epochsByShard;
     private final GrantTracker grantTracker;
+    private final NoticeExpander expander;
     private final ActionRegistry registry;
     private final TermChecker termChecker = new TermChecker();
     private final QueueChecker queueChecker = new QueueChecker();
@@ -49,6 +51,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final Map<Integer, NavigableMap<Long, ShardMap>> durableMaps = new HashMap<>();
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
+        this.expander = cluster.getNetwork().getExpander();
         this.grantTracker = new GrantTracker(cluster.getSettings().timing().maxClockDrift());
         this.epochsByShard = cluster.getMembership().getLatestMap().getShardsList().stream()
                 .map(ShardEpochs::new)
@@ -114,7 +117,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             frame.getNodeMessagesList()
                     .forEach(message -> termChecker.checkReportedTerms(
                             frame.getSenderMemberId(), message.getLeaseReply().getTerms()));
-            for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
+            for (ReplicaMessage message : expander.listMessages(frame)) {
                 getChecks(message.groupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
             }
         }

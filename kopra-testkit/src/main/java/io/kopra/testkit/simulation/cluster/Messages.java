@@ -1,15 +1,13 @@
 package io.kopra.testkit.simulation.cluster;
 
-import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.wire.ControlMessage;
-import io.kopra.core.wire.FieldWriter;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** How faults and scripts select and rewrite the group messages of a frame. */
+/** How faults and scripts select the group messages of a frame. */
 public final class Messages {
     /** Every result of {@link #classifyMessage}. */
     public static final List<Enum<?>> ALL_KINDS = Stream.<Enum<?>>concat(
@@ -22,11 +20,5 @@ public final class Messages {
     /** Returns the message's kind, or for a control message that of its content. */
     public static Enum<?> classifyMessage(ReplicaMessage message) {
         return message instanceof ControlMessage control ? control.content().getKindCase() : message.getKind();
-    }
-
-    public static Frame.Builder replaceMessages(Frame frame, List<ReplicaMessage> messages) {
-        FieldWriter output = new FieldWriter();
-        messages.forEach(message -> message.writeTo(output));
-        return frame.toBuilder().setReplicaMessages(output.takeBytes());
     }
 }

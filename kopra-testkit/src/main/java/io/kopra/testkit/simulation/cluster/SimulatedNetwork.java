@@ -21,6 +21,7 @@ public final class SimulatedNetwork {
     private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
     private final List<LinkRule> rules = new ArrayList<>();
     private final Map<Connection, Long> sendEndNanos = new HashMap<>();
+    private final NoticeExpander expander = new NoticeExpander();
     private long bytesPerSecond = Long.MAX_VALUE;
 
     SimulatedNetwork(ClusterSettings settings, Scheduler scheduler, SeededRandom random, ClusterObserver observer) {
@@ -37,6 +38,10 @@ public final class SimulatedNetwork {
                 oneWayNanos[other][site] = oneWayNanos[site][other];
             }
         }
+    }
+
+    public NoticeExpander getExpander() {
+        return expander;
     }
 
     /** Applies {@code rule} until the returned action runs. */
@@ -57,8 +62,9 @@ public final class SimulatedNetwork {
     }
 
     void sendFrame(Machine sender, Machine receiver, Lane lane, Frame sentFrame) {
+        expander.recordAccepts(sentFrame);
         observer.onFrameSent(sender, receiver, sentFrame);
-        Transmission transmission = new Transmission(sender, receiver, sentFrame);
+        Transmission transmission = new Transmission(sender, receiver, expander, sentFrame);
         rules.forEach(rule -> rule.applyRule(transmission));
         long nowNanos = scheduler.getNowNanos();
         Connection connection = new Connection(sender, receiver, lane);

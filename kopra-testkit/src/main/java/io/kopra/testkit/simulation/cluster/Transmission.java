@@ -10,13 +10,15 @@ import java.util.function.Predicate;
 public final class Transmission {
     private final Machine sender;
     private final Machine receiver;
+    private final NoticeExpander expander;
     private Frame frame;
     private int copyCount = 1;
     private long extraDelayNanos;
 
-    Transmission(Machine sender, Machine receiver, Frame frame) {
+    Transmission(Machine sender, Machine receiver, NoticeExpander expander, Frame frame) {
         this.sender = sender;
         this.receiver = receiver;
+        this.expander = expander;
         this.frame = frame;
     }
 
@@ -52,10 +54,7 @@ public final class Transmission {
 
     /** Removes the matching messages, as if they had been in a lost frame of their own. */
     public void dropGroupMessages(Predicate<ReplicaMessage> isDropped) {
-        List<ReplicaMessage> messages = ReplicaMessage.decodeMessages(frame);
-        if (messages.removeIf(isDropped)) {
-            frame = Messages.replaceMessages(frame, messages).build();
-        }
+        frame = expander.removeMessages(frame, isDropped);
     }
 
     public void dropNodeMessages(NodeMessage.KindCase kind) {
@@ -69,7 +68,7 @@ public final class Transmission {
     }
 
     public boolean containsGroupMessage(Enum<?> kind) {
-        return ReplicaMessage.decodeMessages(frame).stream()
+        return expander.listMessages(frame).stream()
                 .map(Messages::classifyMessage)
                 .anyMatch(kind::equals);
     }

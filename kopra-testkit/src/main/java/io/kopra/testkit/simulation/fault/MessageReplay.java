@@ -8,6 +8,7 @@ import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.Messages;
+import io.kopra.testkit.simulation.cluster.NoticeExpander;
 import io.kopra.testkit.simulation.cluster.Transmission;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,11 +27,13 @@ final class MessageReplay implements LinkRule {
     private record KeptMessage(Frame frame, ReplicaMessage message) {}
 
     private final Fault fault;
+    private final NoticeExpander expander;
     private final Map<Target, List<KeptMessage>> keptMessages = new HashMap<>();
     private final double lossProbability;
 
     MessageReplay(Fault fault) {
         this.fault = fault;
+        this.expander = fault.cluster.getNetwork().getExpander();
         this.lossProbability = fault.random.drawElement(List.of(0.0, 0.1, 0.3));
     }
 
@@ -40,7 +43,7 @@ final class MessageReplay implements LinkRule {
         if (frame.getRoute() != Route.DIRECT) {
             return; // A relay sends a repeated frame on, which would start the next repetition.
         }
-        for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
+        for (ReplicaMessage message : expander.listMessages(frame)) {
             List<KeptMessage> kept = getKeptMessages(transmission.getReceiver(), message);
             if (kept.size() == MAX_KEPT_MESSAGES) {
                 kept.removeFirst();
@@ -60,7 +63,7 @@ final class MessageReplay implements LinkRule {
         long maxDelayNanos = 3 * fault.cluster.getSettings().latency().maxRoundTripNanos();
         for (KeptMessage kept : getKeptMessages(receiver, trigger)) {
             if (fault.random.drawChance(0.3)) {
-                Frame frame = Messages.replaceMessages(kept.frame, List.of(kept.message))
+                Frame frame = expander.removeMessages(kept.frame, message -> !message.equals(kept.message)).toBuilder()
                         .clearNodeMessages()
                         .build();
                 fault.scheduleAfter(fault.random.nextLong(maxDelayNanos), () -> receiver.deliverFrame(frame));

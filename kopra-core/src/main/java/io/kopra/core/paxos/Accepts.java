@@ -1,0 +1,57 @@
+package io.kopra.core.paxos;
+
+import io.kopra.core.coordinator.RecipientSites;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.wire.Accept;
+import java.util.List;
+
+/** Builds a leader's {@link Accept} messages from its log. */
+final class Accepts {
+    private Accepts() {}
+
+    /** Returns the log from {@code firstPosition} on, in no batch. */
+    static Accept createAccept(
+            Replica replica, long firstPosition, RecipientSites recipients, boolean usesDiskReserve) {
+        boolean permitsSkip = recipients.skippedSites() == 0
+                && firstPosition == replica.getStablePosition() + 1
+                && firstPosition == replica.getCommitPosition() + 1;
+        return new Accept(
+                replica.getGroupId(),
+                replica.getPromisedBallot(),
+                firstPosition,
+                replica.copyEntriesFrom(firstPosition),
+                replica.getCommitPosition(),
+                replica.getStablePosition(),
+                recipients.readerSites(),
+                recipients.successorSites(),
+                recipients.skippedSites(),
+                usesDiskReserve,
+                permitsSkip ? replica.getState() : null,
+                Accept.NO_BATCH,
+                0);
+    }
+
+    /** Collects the readers and successors from the commit position through {@code lastPosition}, and of {@code entries}. */
+    static RecipientSites computeRecipients(Replica replica, long lastPosition, List<Entry> entries, int skippedSites) {
+        int readerSites = 0;
+        int successorSites = 0;
+        for (long position = replica.getCommitPosition(); position <= lastPosition + entries.size(); position++) {
+            GroupState state = position <= lastPosition
+                    ? replica.getStateAt(position)
+                    : entries.get((int) (position - lastPosition - 1)).getState();
+            readerSites |= state.getPlacement().getReaderSites();
+            successorSites |= state.getPlacement().getSuccessorSites();
+        }
+        return new RecipientSites(readerSites, successorSites, skippedSites);
+    }
+
+    static long countBytes(List<Entry> entries) {
+        long byteCount = 0;
+        for (Entry entry : entries) {
+            byteCount += entry.getSerializedSize();
+        }
+        return byteCount;
+    }
+}

@@ -112,11 +112,11 @@ public final class CurrentReads {
     boolean isCurrent(Replica replica, VoterSet voters, ClockEvidence evidence) {
         return replica.hasRows()
                 && canReadLocally(replica.getPlacement(), voters, evidence)
-                && ((replica.getMark() == null && !replica.hasTail())
+                && (replica.isFullyCommitted()
                         || getLocalBarrier(replica).getPosition() <= replica.getCommitPosition());
     }
 
-    /** The replica of an idle group has rows, and no mark or tail. */
+    /** The replica of an idle group has rows, and {@link Replica#isFullyCommitted}. */
     boolean isCurrent(IdleGroup group, VoterSet voters, ClockEvidence evidence) {
         return canReadLocally(group.placement(), voters, evidence);
     }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Copies of stored group headers, off the heap. An idle group here costs the garbage collector nothing, and returns to
  * the heap with no store read (journal/replica-state.md). Any header may be missing; one that is present is the latest.
  *
- * <p>A slot has the fields of an {@link IdleGroup}, two lengths, the group id and the header. A header that does not fit is
- * not cached.
+ * <p>A slot has the fields of an {@link IdleGroup}, two lengths, the group id and the header. A longer header continues in further slots, whose
+ * hashes follow that of the id.
  */
 final class HeaderCache {
     private static final int SLOT_BYTES = 2 * CacheLines.LINE_BYTES;
@@ -33,6 +33,9 @@ final class HeaderCache {
     private static final int ID_LENGTH_FIELD = 15;
     private static final int ID_FIELD = 16;
 
+    private static final int MAX_SLOTS_PER_HEADER = 4;
+    private static final int MAX_HEADER_BYTES = 255;
+
     /** The index entries of a bucket fill one cache line. */
     private static final int BUCKET_WAYS = 8;
 
@@ -46,6 +49,8 @@ final class HeaderCache {
 
     private final int bucketCount;
     private final byte[] slotCopy = new byte[SLOT_BYTES];
+    private final byte[] idCopy = new byte[SLOT_BYTES];
+    private final byte[] headerCopy = new byte[MAX_HEADER_BYTES];
 
     /** Recently decoded placements, and their codes, by the hash of the code. */
     private final Placement[] placements = new Placement[1 << PLACEMENT_INDEX_BITS];
@@ -65,13 +70,25 @@ final class HeaderCache {
     GroupHeader findHeader(String groupId) {
         byte[] id = groupId.getBytes(StandardCharsets.UTF_8);
         int slot = findSlot(groupId.hashCode(), id);
-        int headerBytes = slot < 0 ? 0 : getChunk(slot).get(getOffset(slot) + HEADER_LENGTH_FIELD);
+        int headerBytes = slot < 0 ? 0 : Byte.toUnsignedInt(getChunk(slot).get(getOffset(slot) + HEADER_LENGTH_FIELD));
         if (headerBytes == 0) {
             return null;
         }
-        getChunk(slot).get(getOffset(slot) + ID_FIELD + id.length, slotCopy, 0, headerBytes);
+        int partBytes = SLOT_BYTES - ID_FIELD - id.length;
+        for (int part = 0, offset = 0; offset < headerBytes; part++, offset += partBytes) {
+            slot = part == 0 ? slot : findSlot(groupId.hashCode() + part, id);
+            if (slot < 0) {
+                return null;
+            }
+            getChunk(slot)
+                    .get(
+                            getOffset(slot) + ID_FIELD + id.length,
+                            headerCopy,
+                            offset,
+                            Math.min(partBytes, headerBytes - offset));
+        }
         return StoredMessages.parseMessage(
-                GroupHeader.parser(), UnsafeByteOperations.unsafeWrap(slotCopy, 0, headerBytes));
+                GroupHeader.parser(), UnsafeByteOperations.unsafeWrap(headerCopy, 0, headerBytes));
     }
 
     /** Describes the stored header, so the caller must know that the group has no replica on the heap. */
@@ -96,14 +113,13 @@ final class HeaderCache {
     /** {@code header} is the encoded header of {@code replica} as it is now. */
     void putHeader(Replica replica, ByteString header) {
         byte[] id = replica.getGroupId().getBytes(StandardCharsets.UTF_8);
-        int headerOffset = ID_FIELD + id.length;
-        if (headerOffset > SLOT_BYTES) {
+        int partBytes = SLOT_BYTES - ID_FIELD - id.length;
+        if (partBytes < 0) {
             return;
         }
-        int presentSlot = findSlot(replica.getGroupId().hashCode(), id);
-        int slot = presentSlot < 0 ? allocateSlot(replica.getGroupId().hashCode()) : presentSlot;
-        ByteString cachedHeader = headerOffset + header.size() <= SLOT_BYTES ? header : ByteString.EMPTY;
-        boolean isIdle = replica.hasRows() && replica.getMark() == null && !replica.hasTail();
+        int headerBytes =
+                header.size() <= Math.min(MAX_HEADER_BYTES, MAX_SLOTS_PER_HEADER * partBytes) ? header.size() : 0;
+        boolean isIdle = replica.hasRows() && replica.isFullyCommitted();
         long position =
                 isIdle ? ClientPositions.computePosition(replica.getCommitPosition(), 0, replica.getState()) : 0;
         ByteBuffer.wrap(slotCopy)
@@ -111,11 +127,15 @@ final class HeaderCache {
                 .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
                 .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
                 .put(ALTERNATE_ROWS_FIELD, (byte) (replica.getState().getUsesAlternateRows() ? 1 : 0))
-                .put(HEADER_LENGTH_FIELD, (byte) cachedHeader.size())
+                .put(HEADER_LENGTH_FIELD, (byte) headerBytes)
                 .put(ID_LENGTH_FIELD, (byte) id.length)
                 .put(ID_FIELD, id);
-        cachedHeader.copyTo(slotCopy, headerOffset);
-        getChunk(slot).put(getOffset(slot), slotCopy);
+        for (int part = 0, offset = 0; part == 0 || offset < headerBytes; part++, offset += partBytes) {
+            header.substring(offset, Math.min(offset + partBytes, headerBytes)).copyTo(slotCopy, ID_FIELD + id.length);
+            int presentSlot = findSlot(replica.idHash + part, id);
+            int slot = presentSlot < 0 ? allocateSlot(replica.idHash + part) : presentSlot;
+            getChunk(slot).put(getOffset(slot), slotCopy);
+        }
     }
 
     void clearHeaders() {
@@ -153,8 +173,8 @@ final class HeaderCache {
         if (getChunk(slot).get(getOffset(slot) + ID_LENGTH_FIELD) != id.length) {
             return false;
         }
-        getChunk(slot).get(getOffset(slot) + ID_FIELD, slotCopy, 0, id.length);
-        return Arrays.equals(slotCopy, 0, id.length, id, 0, id.length);
+        getChunk(slot).get(getOffset(slot) + ID_FIELD, idCopy, 0, id.length);
+        return Arrays.equals(idCopy, 0, id.length, id, 0, id.length);
     }
 
     /** Takes a free way of the hash's bucket, or else replaces one in rotation. */

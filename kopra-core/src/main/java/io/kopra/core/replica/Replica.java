@@ -44,6 +44,7 @@ public final class Replica {
             .toByteString();
 
     private final String groupId;
+    final int idHash;
     private final int shard;
     private final int site;
     private @Nullable ByteString groupKey;
@@ -113,6 +114,7 @@ public final class Replica {
 
     Replica(String groupId, int shard, int site) {
         this.groupId = groupId;
+        idHash = groupId.hashCode();
         this.shard = shard;
         this.site = site;
     }
@@ -187,6 +189,11 @@ public final class Replica {
 
     public boolean hasTail() {
         return lastPosition > commitPosition;
+    }
+
+    /** Returns whether the replica has committed every accept that it knows of. */
+    public boolean isFullyCommitted() {
+        return mark == null && !hasTail();
     }
 
     /** Returns the highest accept of another voter that this replica cannot account for. */

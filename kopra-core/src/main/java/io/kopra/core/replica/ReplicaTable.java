@@ -65,7 +65,7 @@ final class ReplicaTable {
 
     /** Removes this instance, if it is present. */
     void removeReplica(Replica replica) {
-        int firstIndex = computeFirstIndex(computeTag(replica.getGroupId().hashCode()));
+        int firstIndex = computeFirstIndex(computeTag(replica.idHash));
         for (int index = firstIndex; index < firstIndex + BUCKET_WAYS; index++) {
             if (replica.equals(replicas[index])) {
                 tags[index] = 0;
@@ -88,7 +88,7 @@ final class ReplicaTable {
     }
 
     private void insertReplica(Replica replica) {
-        int tag = computeTag(replica.getGroupId().hashCode());
+        int tag = computeTag(replica.idHash);
         int index = findTag(computeFirstIndex(tag), 0);
         if (index < 0) {
             overflow.put(replica.getGroupId(), replica);

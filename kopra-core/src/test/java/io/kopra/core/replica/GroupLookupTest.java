@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.LastDeletion;
 import io.kopra.core.proto.Placement;
 import java.util.HashMap;
 import java.util.List;
@@ -75,9 +77,33 @@ class GroupLookupTest {
         Replica replica = createIdleReplica("group");
         cacheHeader(replica);
         replica.commitPosition = ++replica.lastPosition;
-        headers.putHeader(replica, ByteString.copyFrom(new byte[200]));
+        headers.putHeader(replica, ByteString.copyFrom(new byte[300]));
         assertThat(headers.findHeader("group")).isNull();
         assertThat(headers.findIdleGroup("group").position()).isEqualTo(1_008);
+    }
+
+    @Test
+    void findsLatestHeaderOrNoneWhileSlotsAreReplaced() {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<String, GroupHeader> expectedHeaders = new HashMap<>();
+        int longHeaderHitCount = 0;
+        for (int step = 1; step < 20_000; step++) {
+            String groupId = "g".repeat(3 * random.nextInt(1, 45));
+            GroupHeader found = headers.findHeader(groupId);
+            if (found != null) {
+                assertThat(found).isEqualTo(expectedHeaders.get(groupId));
+                longHeaderHitCount += groupId.length() + found.getSerializedSize() > 200 ? 1 : 0;
+            }
+            Replica replica = createIdleReplica(groupId);
+            byte[] key = new byte[random.nextInt(250)];
+            random.nextBytes(key);
+            replica.setState(GroupState.newBuilder()
+                    .setLastDeletion(LastDeletion.newBuilder().setNextRecordKey(ByteString.copyFrom(key)))
+                    .build());
+            expectedHeaders.put(groupId, ReplicaCodec.createHeader(replica, step));
+            headers.putHeader(replica, expectedHeaders.get(groupId).toByteString());
+        }
+        assertThat(longHeaderHitCount).isGreaterThan(100);
     }
 
     private void cacheHeader(Replica replica) {

@@ -14,14 +14,15 @@ import java.util.concurrent.ThreadLocalRandom;
 final class PositionMemory {
     static final int MAX_GROUP_COUNT = 100_000;
 
-    private static final int SLOT_COUNT = 1 << 17;
+    private static final int MIN_SLOT_COUNT = 1 << 6;
+    private static final int MAX_SLOT_COUNT = 1 << 17;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final long hashSeed = ThreadLocalRandom.current().nextLong();
 
     // A slot is a hash and a position, which is 0 if the slot is empty. Collisions use linear probing.
-    private long[] currentSlots = new long[2 * SLOT_COUNT];
-    private long[] previousSlots = new long[2 * SLOT_COUNT];
+    private long[] currentSlots = new long[2 * MIN_SLOT_COUNT];
+    private long[] previousSlots = new long[2 * MIN_SLOT_COUNT];
     private int currentGroupCount;
 
     synchronized void recordPosition(String groupId, long position) {
@@ -42,7 +43,19 @@ final class PositionMemory {
             previousSlots = currentSlots;
             currentSlots = oldestSlots;
             currentGroupCount = 0;
+        } else if (4 * currentGroupCount > currentSlots.length && currentSlots.length < 2 * MAX_SLOT_COUNT) {
+            currentSlots = growTable(currentSlots);
         }
+    }
+
+    private static long[] growTable(long[] slots) {
+        long[] grownSlots = new long[2 * slots.length];
+        for (int index = 0; index < slots.length; index += 2) {
+            if (slots[index + 1] != 0) {
+                System.arraycopy(slots, index, grownSlots, findSlot(grownSlots, slots[index]), 2);
+            }
+        }
+        return grownSlots;
     }
 
     /** Turns a read that may lag into one that sees at least the group's known position. */

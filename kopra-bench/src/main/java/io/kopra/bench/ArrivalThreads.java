@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
  */
 final class ArrivalThreads {
     private static final long MAX_PARK_NANOS = 50_000_000;
+    /** A thread whose arrivals are closer than this on average does not wake for each. Their latency includes the delay. */
+    private static final long BUSY_PARK_NANOS = 200_000;
 
     private final Workload workload;
     private final long startNanos;
@@ -55,11 +57,12 @@ final class ArrivalThreads {
 
     private void runArrivals(RandomGenerator random, double ratePerSecond) {
         LongConsumer source = workload.createSource(random, ratePerSecond);
+        long minParkNanos = 1e9 / ratePerSecond < BUSY_PARK_NANOS ? BUSY_PARK_NANOS : 0;
         long arrivalNanos = startNanos;
         while (arrivalNanos - endNanos < 0) {
             long delayNanos = arrivalNanos - System.nanoTime();
             if (delayNanos > 0) {
-                LockSupport.parkNanos(Math.min(delayNanos, MAX_PARK_NANOS));
+                LockSupport.parkNanos(Math.clamp(delayNanos, minParkNanos, MAX_PARK_NANOS));
             } else {
                 source.accept(arrivalNanos);
                 arrivalNanos += Math.round(

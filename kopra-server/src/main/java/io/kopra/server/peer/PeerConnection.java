@@ -81,6 +81,9 @@ final class PeerConnection extends FramedStream {
         ChannelConfig config = getChannel().config();
         config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
         config.setWriteBufferWaterMark(UNSENT_BYTES);
+        if (lane != Lane.BULK) {
+            CongestionControl.selectAlgorithm(config);
+        }
         if (reactor.isCurrentThread()) {
             getChannel().pipeline().addFirst(new InputQueue(reactor, getPriority()));
         }

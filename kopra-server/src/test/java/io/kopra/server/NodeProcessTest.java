@@ -4,8 +4,13 @@ import static io.kopra.server.Fixtures.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import com.google.gson.JsonParser;
 import io.kopra.server.config.NodeConfig;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeProcessTest {
+    private static final int MAX_DESCRIPTOR_COUNT = 640;
+
+    private String address;
     private Path logFile;
     private Process process;
 
@@ -34,16 +42,20 @@ class NodeProcessTest {
     @BeforeEach
     void startProcess(@TempDir Path directory) throws Exception {
         Path configFile = directory.resolve("node.yaml");
-        NodeConfig.newBuilder("a1", Fixtures.findFreeAddress(), directory.resolve("data"))
+        address = Fixtures.findFreeAddress();
+        NodeConfig.newBuilder("a1", address, directory.resolve("data"))
                 .setStorageMemoryBytes(16 << 20)
                 .setUsesDirectIo(false)
                 .build()
                 .writeFile(configFile);
         logFile = directory.resolve("node.log");
         process = new ProcessBuilder(
+                        "prlimit",
+                        "--nofile=" + MAX_DESCRIPTOR_COUNT,
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
                         "--sun-misc-unsafe-memory-access=allow",
+                        "-XX:TieredStopAtLevel=1",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Main.class.getName(),
@@ -76,6 +88,25 @@ class NodeProcessTest {
         assertThat(process.exitValue()).isEqualTo(NodeProcess.FATAL_ERROR_STATUS);
         assertThat(readMessages())
                 .anyMatch(message -> message.contains("failing-thread") && message.contains("first line\nsecond line"));
+    }
+
+    @Test
+    void keepsFileDescriptorsFreeWhenConnectionsExceedTheirLimit() throws Exception {
+        HostAndPort endpoint = HostAndPort.fromString(address);
+        try (Closer sockets = Closer.create()) {
+            for (int index = 0; index < MAX_DESCRIPTOR_COUNT + 100; index++) {
+                // The first socket stays in its handshake, and the second is answered or refused.
+                sockets.register(new Socket(endpoint.getHost(), endpoint.getPort()));
+                Socket socket = sockets.register(new Socket(endpoint.getHost(), endpoint.getPort()));
+                socket.setSoTimeout((int) Fixtures.TIMEOUT.toMillis());
+                socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
+                int _ = socket.getInputStream().read();
+            }
+
+            assertThat(Path.of("/proc/" + process.pid() + "/fd").toFile().list())
+                    .hasSizeBetween(MAX_DESCRIPTOR_COUNT / 4, MAX_DESCRIPTOR_COUNT * 7 / 8);
+            assertThat(process.isAlive()).isTrue();
+        }
     }
 
     /** Fails unless every line of the log is one JSON record. */

@@ -8,15 +8,13 @@ import io.kopra.api.Key;
 import io.kopra.cli.cluster.ClusterOptions;
 import io.kopra.cli.cluster.LocalCluster;
 import io.kopra.cli.cluster.OwnedCluster;
+import io.kopra.cli.cluster.TestClusters;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
-import io.kopra.server.MappedDiskProof;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,9 +34,7 @@ class FatalProcedureTest {
 
     @Test
     void messageThatKillsItsNodeBecomesOneDeadLetter(@TempDir Path directory) throws Exception {
-        ClusterOptions options = new ClusterOptions();
-        options.siteCount = 3;
-        options.nodeMemoryMib = 1024;
+        ClusterOptions options = TestClusters.createOptions(3);
         options.procedureJars = List.of(ProcedureJars.compileJar(directory, BODY));
         try (OwnedCluster owner = OwnedCluster.startCluster(directory.resolve("cluster"), options);
                 KopraClient client = new KopraClient(owner.getCluster().loadClientConfig("a"))) {
@@ -48,7 +44,9 @@ class FatalProcedureTest {
                     })
                     .requireCommitted();
 
-            waitUntil(() -> readCount(client) > 0);
+            for (int pollCount = 0; pollCount < 600 && readCount(client) == 0; pollCount++) {
+                Thread.sleep(100);
+            }
 
             assertThat(readCount(client)).isEqualTo(1);
             assertThat(client.listDeadLetters("receiver", ByteString.EMPTY, TIMEOUT)
@@ -64,51 +62,6 @@ class FatalProcedureTest {
             assertThat(cluster.findPid("a1")).isEmpty();
             assertThat(cluster.findPid("b1")).isPresent();
             assertThat(cluster.findPid("c1")).isPresent();
-        }
-    }
-
-    @Test
-    void powerLossesDuringAHandlerMakeNoDeadLetter(@TempDir Path directory) throws Exception {
-        Path blockFile = Files.createFile(directory.resolve("block"));
-        ClusterOptions options = new ClusterOptions();
-        options.siteCount = 1;
-        options.nodeMemoryMib = 1024;
-        options.procedureJars = List.of(ProcedureJars.compileJar(directory, """
-                if (new java.io.File(argument.toStringUtf8()).delete()) {
-                    new java.util.concurrent.CompletableFuture<>().join();
-                }
-                transaction.addLong(Key.fromText("count"), 1);
-                """));
-        try (OwnedCluster owner = OwnedCluster.startCluster(directory.resolve("cluster"), options);
-                KopraClient client = new KopraClient(owner.getCluster().loadClientConfig("a"))) {
-            LocalCluster cluster = owner.getCluster();
-            ByteString argument = ByteString.copyFromUtf8(blockFile.toString());
-            client.runTransaction("sender", TIMEOUT, transaction -> transaction.enqueueCall("receiver", NAME, argument))
-                    .requireCommitted();
-
-            for (int remainingCount = 2; remainingCount >= 0; remainingCount--) {
-                waitUntil(() -> Files.notExists(blockFile));
-                cluster.killNodes(List.of("a1"));
-                MappedDiskProof.deleteProof(cluster.getDataDirectory("a1"));
-                if (remainingCount > 0) {
-                    Files.createFile(blockFile);
-                }
-                cluster.restartNodes(List.of("a1"));
-            }
-
-            waitUntil(() -> readCount(client) > 0);
-            assertThat(readCount(client)).isEqualTo(1);
-            assertThat(client.listDeadLetters("receiver", ByteString.EMPTY, TIMEOUT)
-                            .entries())
-                    .isEmpty();
-        }
-    }
-
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime()).isLessThan(deadlineNanos);
-            Thread.sleep(20);
         }
     }
 

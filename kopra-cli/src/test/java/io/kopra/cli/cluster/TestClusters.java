@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Options and processes for the multi-process tests. */
-final class TestClusters {
+public final class TestClusters {
     private TestClusters() {}
 
     /** Small JVMs that start quickly. The protocol's settings are the defaults. */
-    static ClusterOptions createOptions(int siteCount) {
+    public static ClusterOptions createOptions(int siteCount) {
         ClusterOptions options = new ClusterOptions();
         options.siteCount = siteCount;
         options.nodeMemoryMib = 1024;

@@ -10,6 +10,8 @@ import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,31 @@ class DeadLetterScenarioTest {
         commitToGroups(receiverIds.subList(0, 150), DELETION);
 
         assertThat(listCountsBySite().getFirst()).isEqualTo(50);
+    }
+
+    @Test
+    void powerLossAtEachAttemptMakesNoDeadLetter() {
+        String receiverId = "receiver";
+        script.createGroups(List.of(receiverId));
+        long initialCount = script.readCount(receiverId, A);
+        script.runFor(LEASE_NANOS);
+        Deque<Integer> proposingSites = new ArrayDeque<>();
+        Runnable stopDropping = script.dropMessages(sent ->
+                sent.isAccept() && sent.body().groupId().equals(receiverId) && proposingSites.add(sent.senderSite()));
+        ActionRegistry registry = script.testbed.registry();
+        Action sender = registry.createAction(new Action.Send(List.of(receiverId), registry.createAction(), true));
+        script.submit(A, script.createWrite(GROUP_ID, sender));
+
+        for (int attemptCount = 0; attemptCount < 10; attemptCount++) {
+            script.runUntil(() -> !proposingSites.isEmpty());
+            script.getMachine(proposingSites.getLast()).cutPower().run();
+            proposingSites.clear();
+        }
+        stopDropping.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(listCountsBySite()).containsOnly(0L);
+        assertThat(script.readCount(receiverId, A)).isEqualTo(initialCount + 1);
     }
 
     private void createDeadLetters(List<String> receiverIds) {

@@ -40,7 +40,8 @@ final class BatchStream extends FramedStream {
 
         void handleConnected(BatchStream stream);
 
-        void handleBatch(BatchStream stream, long shardMapVersion);
+        /** Precedes the {@code handleCopyEnd} calls for the responses in {@code batch}. */
+        void handleBatch(BatchStream stream, ResponseBatch batch);
 
         void handleShardMap(ShardMap shardMap);
 
@@ -224,7 +225,7 @@ final class BatchStream extends FramedStream {
     }
 
     private void handleBatch(ResponseBatch batch) {
-        listener.handleBatch(this, batch.getShardMapVersion());
+        listener.handleBatch(this, batch);
         for (Response response : batch.getResponsesList()) {
             endCopy(response.getRequestId(), retryState -> retryState.handleResponse(response));
         }

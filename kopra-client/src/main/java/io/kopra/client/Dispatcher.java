@@ -178,7 +178,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
         }
         Router.Route route = router.findRoute(operation.getRequest().getGroupId());
         if (!route.localEndpoints().isEmpty()
-                && (divertIfWarmingUp(route, operation)
+                && (sendIfRedirected(route, operation)
                         || sendIfUsable(route.localEndpoints().get(0), operation))) {
             return;
         }
@@ -206,15 +206,14 @@ final class Dispatcher implements NodeEndpoint.Listener {
         }
     }
 
-    private boolean divertIfWarmingUp(Router.Route route, Operation operation) {
-        if (route.localEndpoints().get(0).isAtSlowStartLimit()) {
-            for (NodeEndpoint endpoint : route.sortByPreference()) {
-                if (endpoint.canTakeDivertedRequest() && sendIfUsable(endpoint, operation)) {
-                    return true;
-                }
-            }
+    private boolean sendIfRedirected(Router.Route route, Operation operation) {
+        NodeEndpoint target = route.findRedirectTarget();
+        if (target == null) {
+            return false;
         }
-        return false;
+        target.connectIfDue();
+        operation.retryState.recordRedirect(router.getSite());
+        return target.hasAnswered() && sendIfUsable(target, operation);
     }
 
     private boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {

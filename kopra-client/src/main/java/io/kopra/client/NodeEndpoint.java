@@ -1,5 +1,7 @@
 package io.kopra.client;
 
+import io.kopra.api.proto.Redirect;
+import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.StreamKind;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +40,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private final ChannelFactory channels;
     private final FlushScheduler flushScheduler;
     private final Listener listener;
-    private final SlowStart slowStart = new SlowStart();
+
     private @Nullable BatchStream mainStream;
     private @Nullable BatchStream bulkStream;
     private @Nullable String suspicionCause;
@@ -50,6 +52,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long connectedNanos;
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
+    private Redirect redirect = Redirect.getDefaultInstance();
 
     NodeEndpoint(String address, ChannelFactory channels, FlushScheduler flushScheduler, Listener listener) {
         this.address = address;
@@ -69,14 +72,14 @@ final class NodeEndpoint implements BatchStream.Listener {
         return roundTripNanos;
     }
 
-    /** Returns whether the node has just returned, and has as many requests as {@link SlowStart} allows. */
-    boolean isAtSlowStartLimit() {
-        return slowStart.isAtLimit(lastAnswerNanos);
+    /** Returns the node's latest redirect. The node is probed for as long as it has one. */
+    Redirect getRedirect() {
+        return redirect;
     }
 
-    /** Returns whether the node has answered on its present connection, and may take another request. */
-    boolean canTakeDivertedRequest() {
-        return hasAnswered && !isAtSlowStartLimit();
+    /** Returns whether the node has answered on its present connection. */
+    boolean hasAnswered() {
+        return hasAnswered;
     }
 
     /** Starts a connection if there is none, unless the last one failed a moment ago. */
@@ -106,9 +109,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             bulkIdleTickCount = 0;
             stream = bulkStream;
         }
-        if (!operation.getRequest().hasWatch()) {
-            slowStart.recordSentRequest();
-        }
+
         stream.enqueueOperation(operation);
         scheduleTick();
     }
@@ -135,18 +136,16 @@ final class NodeEndpoint implements BatchStream.Listener {
     }
 
     @Override
-    public void handleBatch(BatchStream stream, long shardMapVersion) {
+    public void handleBatch(BatchStream stream, ResponseBatch batch) {
         if (stream.equals(mainStream)) {
-            if (suspicionCause != null) {
-                slowStart.recordFailure();
-            }
+            redirect = batch.getRedirect();
             suspicionCause = null;
             lastAnswerNanos = System.nanoTime();
             if (!hasAnswered) {
                 hasAnswered = true;
                 roundTripNanos = Math.min(roundTripNanos, lastAnswerNanos - connectedNanos);
             }
-            listener.handleShardMapVersion(stream, shardMapVersion);
+            listener.handleShardMapVersion(stream, batch.getShardMapVersion());
         }
     }
 
@@ -157,9 +156,6 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     @Override
     public void handleCopyEnd(Operation operation, RetryState.Step step) {
-        if (!operation.getRequest().hasWatch()) {
-            slowStart.recordEndedRequest(step == RetryState.Step.FINISH, lastAnswerNanos);
-        }
         listener.handleCopyEnd(this, operation, step);
     }
 
@@ -173,6 +169,7 @@ final class NodeEndpoint implements BatchStream.Listener {
                 reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
             }
             hasAnswered = false;
+            redirect = Redirect.getDefaultInstance();
             closeBulkStream("the main connection failed");
         } else if (stream.equals(bulkStream)) {
             bulkStream = null;
@@ -234,7 +231,11 @@ final class NodeEndpoint implements BatchStream.Listener {
     }
 
     private boolean isAwaitingNode(BatchStream stream) {
-        return !hasAnswered || stream.isHoldingRequests() || stream.hasOperations() || bulkStream != null;
+        return !hasAnswered
+                || stream.isHoldingRequests()
+                || stream.hasOperations()
+                || bulkStream != null
+                || redirect.getShardCount() > 0;
     }
 
     private void checkSilence(BatchStream stream) {

@@ -143,6 +143,13 @@ public final class RetryState {
         return Response.newBuilder().setError(error).build();
     }
 
+    /** Notes that the node in {@code site} has redirected the request. */
+    void recordRedirect(String site) {
+        if (request.hasCommit()) {
+            replaceCommit(request.getCommit().toBuilder().setRedirectingSite(site));
+        }
+    }
+
     boolean hasUndecidedCopy() {
         return hasUndecidedCopy;
     }

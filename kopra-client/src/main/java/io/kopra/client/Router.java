@@ -2,10 +2,12 @@ package io.kopra.client;
 
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,11 +23,32 @@ final class Router {
     private static final Comparator<NodeEndpoint> NEAREST_FIRST =
             Comparator.comparingLong(NodeEndpoint::getRoundTripNanos);
 
-    /** The nodes of one shard: the voters in the client's site and elsewhere, and the members that are copying it. */
+    /**
+     * The nodes of one shard: the voters in the client's site and elsewhere, and the members that are copying it.
+     *
+     * @param laterShardCount how many shards follow this one in the shard map
+     */
     record Route(
+            int laterShardCount,
+            Map<String, NodeEndpoint> endpointsBySite,
             List<NodeEndpoint> localEndpoints,
             List<NodeEndpoint> remoteEndpoints,
             List<NodeEndpoint> joiningEndpoints) {
+        Route(int laterShardCount) {
+            this(laterShardCount, new HashMap<>(), new ArrayList<>(1), new ArrayList<>(), new ArrayList<>());
+        }
+
+        /** Returns the node that the local one has redirected this shard to, or null. */
+        @Nullable
+        NodeEndpoint findRedirectTarget() {
+            Redirect redirect = localEndpoints.get(0).getRedirect();
+            if (redirect.getShardCount() <= laterShardCount || remoteEndpoints.isEmpty()) {
+                return null;
+            }
+            NodeEndpoint named = endpointsBySite.get(redirect.getSite());
+            return named == null ? Collections.min(remoteEndpoints, NEAREST_FIRST) : named;
+        }
+
         /** Joining members only forward. They are used if every voter is suspected, since no other node could send a newer map. */
         List<NodeEndpoint> sortByPreference() {
             List<NodeEndpoint> endpoints = new ArrayList<>(remoteEndpoints);
@@ -48,11 +71,15 @@ final class Router {
     Router(ClientConfig config, Function<String, NodeEndpoint> endpointFactory) {
         this.site = config.site();
         this.endpointFactory = endpointFactory;
-        Route seedRoute = new Route(new ArrayList<>(), new ArrayList<>(), List.of());
+        Route seedRoute = new Route(0);
         config.seeds()
                 .forEach((seedSite, addresses) ->
                         addresses.forEach(address -> addEndpoint(seedRoute, seedSite, address)));
         routesByShard = List.of(seedRoute);
+    }
+
+    String getSite() {
+        return site;
     }
 
     Route findRoute(String groupId) {
@@ -81,7 +108,7 @@ final class Router {
         newMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
         List<Route> routes = new ArrayList<>();
         for (Shard shard : newMap.getShardsList()) {
-            Route route = new Route(new ArrayList<>(1), new ArrayList<>(shard.getMemberIdsCount()), new ArrayList<>());
+            Route route = new Route(newMap.getShardsCount() - routes.size() - 1);
             for (int siteIndex = 0; siteIndex < shard.getMemberIdsCount(); siteIndex++) {
                 Member member = membersById.get(shard.getMemberIds(siteIndex));
                 if (member != null && (shard.getJoiningSites() & (1 << siteIndex)) == 0) {
@@ -99,6 +126,7 @@ final class Router {
 
     private void addEndpoint(Route route, String nodeSite, String address) {
         NodeEndpoint endpoint = endpointsByAddress.computeIfAbsent(address, endpointFactory);
+        route.endpointsBySite.put(nodeSite, endpoint);
         (nodeSite.equals(site) ? route.localEndpoints : route.remoteEndpoints).add(endpoint);
     }
 }

@@ -1,6 +1,7 @@
 package io.kopra.client;
 
 import io.kopra.api.Limits;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Response;
@@ -39,6 +40,7 @@ final class FakeNode implements AutoCloseable {
     volatile Function<Request, Response> handler = request -> Response.getDefaultInstance();
 
     volatile ShardMap shardMap = ShardMap.getDefaultInstance();
+    volatile Redirect redirect = Redirect.getDefaultInstance();
 
     /** Receives requests, and sends nothing. */
     volatile boolean isSilent;
@@ -92,7 +94,9 @@ final class FakeNode implements AutoCloseable {
             batchCount.incrementAndGet();
             clusterIds.add(batch.getClusterId());
             requests.addAll(batch.getRequestsList());
-            ResponseBatch.Builder answer = ResponseBatch.newBuilder().setShardMapVersion(shardMap.getVersion());
+            ResponseBatch.Builder answer = ResponseBatch.newBuilder()
+                    .setShardMapVersion(shardMap.getVersion())
+                    .setRedirect(redirect);
             boolean isBroken = false;
             for (Request request : batch.getRequestsList()) {
                 Response response = handler.apply(request);

@@ -104,7 +104,7 @@ final class NodeInstance {
                 this::reportFailure);
         try {
             node = recoverNode(config);
-            publishShardMap();
+            publishRouting();
             checkAddress(config);
             requests =
                     new RequestQueue(reactor, node, resources.getRequestMetrics(), () -> RequestQueue.MAX_QUEUED_NANOS);
@@ -185,6 +185,7 @@ final class NodeInstance {
                         reactor,
                         requests,
                         monitor::getShardMap,
+                        monitor::getRedirect,
                         Intervals.fromTiming(config.protocol().timing()),
                         node::closeConnection),
                 new AdminService(
@@ -225,7 +226,7 @@ final class NodeInstance {
 
     private long finishIteration() {
         long dueNanos = node.finishIteration();
-        publishShardMap();
+        publishRouting();
         long nowNanos = SystemClock.INSTANCE.getMonotonicNanos();
         if (nowNanos >= nextStatusNanos) {
             NodeStatus status = readStatus().build();
@@ -246,7 +247,8 @@ final class NodeInstance {
         }
     }
 
-    private void publishShardMap() {
+    private void publishRouting() {
+        monitor.publishRedirect(node.getRedirect());
         monitor.publishShardMap(Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance()));
     }
 

@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.config.Channels;
@@ -96,12 +97,18 @@ public final class StubServer implements AutoCloseable {
         reactor = new Reactor(Duration.ofMillis(1), failures::add);
         requests = new RequestQueue(
                 reactor, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()), () -> maxQueuedNanos);
+
         ShardMap shardMap = ShardMap.newBuilder()
                 .setClusterId(CLUSTER_ID)
                 .setVersion(SHARD_MAP_VERSION)
                 .build();
         kopraService = new KopraService(
-                reactor, requests, () -> shardMap, Intervals.fromTiming(Timing.DEFAULT), closedConnectionIds::add);
+                reactor,
+                requests,
+                () -> shardMap,
+                Redirect::getDefaultInstance,
+                Intervals.fromTiming(Timing.DEFAULT),
+                closedConnectionIds::add);
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
             @Override
             public void getStatus(GetStatusRequest request, StreamObserver<NodeStatus> responses) {

@@ -121,6 +121,9 @@ public record NodeSummary(
         if (status.getShardMapVersion() != shardMap.getVersion()) {
             problems.add("has shard map version " + status.getShardMapVersion());
         }
+        if (status.getShedShardCount() > 0) {
+            problems.add("slow or warming up: sheds %d shards".formatted(status.getShedShardCount()));
+        }
         if (status.getJoiningShardCount() > 0) {
             problems.add("copying %d shards".formatted(status.getJoiningShardCount()));
         }

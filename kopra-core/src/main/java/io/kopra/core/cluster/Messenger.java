@@ -212,6 +212,7 @@ public final class Messenger {
         frame.setReceiverMemberId(channel.memberId)
                 .setReplicaMessages(replicaMessages)
                 .setBatchNotices(batchNotices)
+                .setIsBulk(channel.lane == Lane.BULK)
                 .setSyncedSequence(syncedSequence.getAsLong())
                 .setSentNanos(runtime.environment().clock().getLeaseNanos());
         if (relay != null) {

@@ -138,6 +138,7 @@ public final class LeaseGrantor {
                 .setSubstitutedSites(request.getSubstitutedSites());
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
+                && !request.getDeclinesGrant()
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
             long grantNanos = runtime.intervals().getGrantNanos();
             holder.lastGrantingReplyId = lastReplyId;

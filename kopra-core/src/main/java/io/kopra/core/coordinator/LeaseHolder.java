@@ -87,6 +87,7 @@ public final class LeaseHolder {
                     .thenComparingInt(UnfinishedList::roundTripMicros));
 
     private int substitutedSites;
+    private boolean isDecliningGrants;
 
     public LeaseHolder(
             NodeRuntime runtime,
@@ -194,6 +195,10 @@ public final class LeaseHolder {
         return substitutedSites;
     }
 
+    void setDecliningGrants(boolean isDeclining) {
+        isDecliningGrants = isDeclining;
+    }
+
     void setSubstitutedSites(int sites) {
         substitutedSites = sites;
     }
@@ -243,6 +248,7 @@ public final class LeaseHolder {
                 .setCursor(grantor.cursor)
                 .setReaderCursor((substitutedSites & ~grantor.listedSites) == 0 ? grantor.readerCursor : 0)
                 .setSubstitutedSites(substitutedSites)
+                .setDeclinesGrant(isDecliningGrants)
                 .setTerms(terms.getTable())
                 .setAcknowledgedReplyId(grantor.lastReplyId);
         messenger.sendToMember(

@@ -23,6 +23,7 @@ public final class Takeovers {
     private final ShardTerms terms;
     private final LeaseHolder leases;
     private final LeaseGrantor grantor;
+    private final ShardShedding shedding;
     /** By site, until when this node substitutes for it. */
     private final long[] substitutionEndNanos;
 
@@ -32,13 +33,15 @@ public final class Takeovers {
             FailureDetector detector,
             ShardTerms terms,
             LeaseHolder leases,
-            LeaseGrantor grantor) {
+            LeaseGrantor grantor,
+            ShardShedding shedding) {
         this.runtime = runtime;
         this.topology = topology;
         this.detector = detector;
         this.terms = terms;
         this.leases = leases;
         this.grantor = grantor;
+        this.shedding = shedding;
         substitutionEndNanos = new long[topology.getSiteCount()];
     }
 
@@ -64,6 +67,7 @@ public final class Takeovers {
         boolean holdsTerm = false;
         VoterSet previousVoters = null;
         boolean isCandidate = false;
+        boolean hasOriginFailed = false;
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
             VoterSet voters = topology.findVotersIfVoting(shard);
             if (voters == null) {
@@ -72,14 +76,11 @@ public final class Takeovers {
             if (!voters.equals(previousVoters)) {
                 previousVoters = voters;
                 isCandidate = isCandidate(voters, originSite);
+                hasOriginFailed = hasFailed(voters, originSite);
             }
-            int holderSite = terms.getHolderSite(shard, originSite);
-            if (holderSite == topology.getSite()) {
+            if (terms.getHolderSite(shard, originSite) == topology.getSite()) {
                 holdsTerm = true;
-            } else if (isCandidate
-                    && (originSite == topology.getSite()
-                            ? !voters.isOnStandby(shard)
-                            : !SiteSets.contains(voters.getLiveSites(), holderSite))) {
+            } else if (isCandidate && isTermAvailable(voters, shard, originSite, hasOriginFailed)) {
                 terms.raiseTerm(shard, originSite, unusedTerm);
                 runtime.countEvent(EventCounts.Event.STARTED_TERMS);
                 holdsTerm = true;
@@ -88,13 +89,22 @@ public final class Takeovers {
         return holdsTerm;
     }
 
-    /** Returns whether this node is ready to lead, and is the origin or the nearest site to an origin that has failed. */
+    /** The origin takes each shard that it does not shed. Its successor takes those, and all of an origin that has failed. */
+    private boolean isTermAvailable(VoterSet voters, int shard, int originSite, boolean hasOriginFailed) {
+        boolean isShed = shedding.isShed(voters, originSite, shard);
+        if (originSite == topology.getSite()) {
+            return !isShed && !voters.isOnStandby(shard);
+        }
+        int holderSite = terms.getHolderSite(shard, originSite);
+        return (hasOriginFailed || isShed)
+                && (holderSite == originSite || !SiteSets.contains(voters.getLiveSites(), holderSite));
+    }
+
+    /** Returns whether this node is ready to lead, and is the origin or the nearest site to it. */
     private boolean isCandidate(VoterSet voters, int originSite) {
         int ownSite = topology.getSite();
         int otherSites = SiteSets.remove(topology.getStorageSites(), originSite);
-        boolean isSuccessor =
-                hasFailed(voters, originSite) && voters.findMeasuredNearestSite(originSite, otherSites) == ownSite;
-        return (originSite == ownSite || isSuccessor)
+        return (originSite == ownSite || voters.findMeasuredNearestSite(originSite, otherSites) == ownSite)
                 && !runtime.isDiskFull()
                 && voters.hasResponsiveMajority()
                 && leases.hasMajorityGrant(voters);

@@ -17,6 +17,9 @@ public interface CallHandler {
     /** Overlaps the processor's cache misses of {@code calls}, which are about to be submitted. */
     default void prefetchCalls(List<Call> calls) {}
 
+    /** Records how long a batch of client requests has waited for the event loop. */
+    default void recordRequestDelay(long delayNanos) {}
+
     /**
      * Returns the encoded {@link Response} of each read, or null for one that must be submitted as a call.
      *

@@ -58,6 +58,7 @@ final class Inspector {
                 .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
                 .setUnreadChangeCount(roles.backgroundRepair.estimateUnreadChanges())
                 .setStandbyShardCount(roles.standby.getShardCount())
+                .setShedShardCount(roles.shedding.countShedShards())
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         runtime.environment().clock().getWallMillis()))

@@ -12,11 +12,13 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Network;
 import io.kopra.core.membership.startup.JoinRequester;
@@ -161,12 +163,13 @@ public final class Node implements CallHandler {
         try {
             RequestValidator.validateRequest(request);
             Authorities.checkAccess(Authorities.getAuthority(call), request.getGroupId());
-            RunningNode _ = getRunningNode();
         } catch (KopraException e) {
-            onResponse.accept(Response.newBuilder()
-                    .setRequestId(request.getRequestId())
-                    .setError(e.getError())
-                    .build());
+            onResponse.accept(createRefusal(request, e.getError()));
+            return;
+        }
+        if (getState() != NodeState.RUNNING) {
+            // Every client retries here while the node starts, so an exception for each would delay the start.
+            onResponse.accept(createRefusal(request, createNotRunningError()));
             return;
         }
         connectionPins.submitCall(call, onResponse);
@@ -184,6 +187,13 @@ public final class Node implements CallHandler {
         return running == null
                 ? CallHandler.super.tryServeReads(caller, reads)
                 : running.getRoles().router.tryServeReads(caller, reads);
+    }
+
+    private static Response createRefusal(Request request, RequestError error) {
+        return Response.newBuilder()
+                .setRequestId(request.getRequestId())
+                .setError(error)
+                .build();
     }
 
     /** Releases what the calls with this {@link Call#getConnectionId} hold. Called after the last of them is submitted. */
@@ -222,6 +232,22 @@ public final class Node implements CallHandler {
     /** Returns the cached shard map, or null if the node is empty. */
     public @Nullable ShardMap getShardMap() {
         return running != null ? running.getShardMap() : startupCheck == null ? null : startupCheck.getShardMap();
+    }
+
+    /** Returns what the clients in this node's site should send to another site. */
+    public Redirect getRedirect() {
+        if (running != null) {
+            return running.getRoles().shedding.getRedirect();
+        }
+        ShardMap diskShardMap = Objects.requireNonNull(recovered).shardMap();
+        return diskShardMap == null ? Redirect.getDefaultInstance() : ShardShedding.createFullRedirect(diskShardMap);
+    }
+
+    @Override
+    public void recordRequestDelay(long delayNanos) {
+        if (running != null) {
+            running.getRoles().loadMonitor.recordRequestDelay(delayNanos);
+        }
     }
 
     /** Returns the log lines of the calls that were slow since the previous call of this method. */
@@ -316,12 +342,14 @@ public final class Node implements CallHandler {
 
     private RunningNode getRunningNode() {
         if (running == null || !running.isDiskVerified()) {
-            throw new KopraException(
-                    startupCheck != null && startupCheck.lacksMajority()
-                            ? ErrorCode.NO_MAJORITY
-                            : ErrorCode.UNAVAILABLE,
-                    "Node %s is in state %s".formatted(runtime.settings().nodeName(), getState()));
+            throw new KopraException(createNotRunningError());
         }
         return running;
+    }
+
+    private RequestError createNotRunningError() {
+        return KopraException.createError(
+                startupCheck != null && startupCheck.lacksMajority() ? ErrorCode.NO_MAJORITY : ErrorCode.UNAVAILABLE,
+                "Node " + runtime.settings().nodeName() + " is in state " + getState());
     }
 }

@@ -14,6 +14,7 @@ import io.kopra.core.catchup.SnapshotReceiver;
 import io.kopra.core.catchup.SnapshotSender;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.core.cluster.MessageSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
@@ -25,6 +26,7 @@ import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.coordinator.PeerRecords;
+import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.BatchFollower;
@@ -86,6 +88,8 @@ final class Roles {
     final BacklogReader backlog;
     final Standby standby;
     final LiveLatency liveLatency;
+    final LoadMonitor loadMonitor;
+    final ShardShedding shedding;
     final Forwarder forwarder;
     final CallTable calls;
     final Router router;
@@ -166,7 +170,9 @@ final class Roles {
                 clocks,
                 peerRecords,
                 backlog);
-        takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor);
+        loadMonitor = new LoadMonitor(runtime, topology, messenger, batches::getSyncWaitNanos);
+        shedding = new ShardShedding(runtime, topology, loadMonitor, leases, localVoter.incarnation() > 1);
+        takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor, shedding);
 
         retention = new Retention(runtime, localVoter, groupMessenger, batches, replicaLog, changeLog);
         liveLatency = new LiveLatency(runtime.intervals());
@@ -290,6 +296,7 @@ final class Roles {
                 placementPolicy,
                 evaluator,
                 outboxes);
+        terms.setChangeListener(writes::reviewLeadership);
         watches = new WatchService(runtime, topology, localVoter, replicaLog, leases, currentReads, repairer);
         router = new Router(
                 runtime, topology, localVoter, replicas, leaderChoice, forwarder, reads, writes, watches, repairer);
@@ -420,6 +427,7 @@ final class Roles {
         boolean hasSentHeartbeats = detector.runTick();
         changeLog.settleAccepts();
         grantor.expireGrants();
+        shedding.runTick(hasSentHeartbeats);
         if (hasSentHeartbeats) {
             clocks.sendProbes();
             takeovers.updateTakeovers();

@@ -288,6 +288,7 @@ final class RunningNode implements Membership.Host {
         }
         if (peer != null) {
             detector.recordFrame(peer);
+            roles.loadMonitor.recordFrame(peer, frame);
         }
         clocks.recordFrame(frame);
         receiveGroupMessages(
@@ -356,6 +357,7 @@ final class RunningNode implements Membership.Host {
             switch (message.getKindCase()) {
                 case HEARTBEAT -> detector.handleHeartbeat(peer, message.getHeartbeat(), frame);
                 case HEARTBEAT_REPLY -> detector.handleHeartbeatReply(peer, message.getHeartbeatReply());
+                case LOAD_REPORT -> roles.loadMonitor.handleReport(peer, message.getLoadReport());
                 case LEASE_REQUEST ->
                     roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
                 case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply(), frame);

@@ -52,11 +52,21 @@ public final class PlacementPolicy {
         getLastLocalReadNanos(replica)[site] = runtime.getNowNanos();
     }
 
+    /** Returns the placement of a new group. Its home is {@code homeSiteName} if that is a live storage site, and otherwise this site. */
+    public Placement chooseFirstPlacement(Replica replica, VoterSet voters, String homeSiteName) {
+        int homeSite = !homeSiteName.isEmpty()
+                        && topology.listSiteNames(topology.getStorageSites() & voters.getLiveSites())
+                                .contains(homeSiteName)
+                ? findStorageSite(homeSiteName)
+                : topology.getSite();
+        return createPlacement(replica, voters, homeSite, chooseFullSites(voters, homeSite));
+    }
+
     /** Returns the placement for the next entry of a group that this node leads. */
     public Placement choosePlacement(Replica replica, VoterSet voters) {
         Placement current = replica.getLatestPlacement();
         if (!Placements.isAssigned(current)) {
-            return createPlacement(replica, voters, topology.getSite(), chooseFullSites(voters, topology.getSite()));
+            return chooseFirstPlacement(replica, voters, "");
         }
         int promotedSites = choosePromotedSites(replica, voters, current);
         int readerSites = chooseReaderSites(replica, voters, current);

@@ -23,6 +23,7 @@ public final class ShardTerms {
     private TermTable table;
     private TermTable durableTable;
     private boolean isChanged;
+    private Runnable changeListener = () -> {};
 
     public ShardTerms(Topology topology, BatchWriter batches, TermTable recoveredTable) {
         this.topology = topology;
@@ -43,6 +44,11 @@ public final class ShardTerms {
             }
         }
         return 0;
+    }
+
+    /** Has {@code listener} run whenever raised terms are saved. It must not change a term. */
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
     }
 
     public int getTerm(int shard, int originSite) {
@@ -126,6 +132,7 @@ public final class ShardTerms {
         table = savedTable;
         batches.saveMetadata(StoreKeys.SHARD_TERMS, savedTable.toByteString());
         batches.runAfterSync(() -> durableTable = savedTable);
+        changeListener.run();
         return true;
     }
 

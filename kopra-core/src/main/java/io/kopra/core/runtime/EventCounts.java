@@ -17,6 +17,8 @@ public final class EventCounts {
         ELECTIONS,
         RESUMED_ROUNDS,
         STARTED_TERMS,
+        /** The times that this node was so slow that it left its shards to its successor. */
+        SHEDDINGS,
         WRITES_AWAITING_ELECTION,
         ADOPTED_ENTRIES,
         LEASE_WAITS,

@@ -174,6 +174,11 @@ public final class WritePipeline {
         }
     }
 
+    /** Has the writes that a new term has fenced abandoned in this iteration, so that they go to the new leader at once. */
+    public void reviewLeadership() {
+        queues.visitStates((replica, _) -> replicas.markChanged(replica));
+    }
+
     private boolean isLeadingIn(Replica replica, Ballot ballot) {
         return localVoter.isLeading(replica) && Ballots.isSame(ballot, replica.getPromisedBallot());
     }
@@ -291,7 +296,12 @@ public final class WritePipeline {
                         "Too few of the group's voters have free disk space; only deletes are accepted");
             }
         }
-        return policy.choosePlacement(replica, voters);
+        return replica.getLastPosition() == 0 && !inputs.isEmpty()
+                ? policy.chooseFirstPlacement(
+                        replica,
+                        voters,
+                        inputs.getFirst().call().getRequest().getCommit().getRedirectingSite())
+                : policy.choosePlacement(replica, voters);
     }
 
     private Placement takePlacementInput(

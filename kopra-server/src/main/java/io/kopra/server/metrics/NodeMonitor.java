@@ -4,6 +4,7 @@ import com.google.protobuf.TextFormat;
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ShardMap;
 import java.time.Duration;
 import java.util.logging.Logger;
@@ -20,6 +21,7 @@ public final class NodeMonitor {
 
     private volatile NodeStatus status = NodeStatus.getDefaultInstance();
     private volatile ShardMap shardMap = ShardMap.getDefaultInstance();
+    private volatile Redirect redirect = Redirect.getDefaultInstance();
     private volatile long publishedNanos;
     private volatile boolean isDraining;
     private long loggedDeadLetterCount;
@@ -33,6 +35,10 @@ public final class NodeMonitor {
     /** The version is 0 while the node has no shard map. */
     public ShardMap getShardMap() {
         return shardMap;
+    }
+
+    public Redirect getRedirect() {
+        return redirect;
     }
 
     /** Returns whether the node serves requests. */
@@ -79,6 +85,10 @@ public final class NodeMonitor {
 
     public void publishShardMap(ShardMap newShardMap) {
         shardMap = newShardMap;
+    }
+
+    public void publishRedirect(Redirect newRedirect) {
+        redirect = newRedirect;
     }
 
     public void recordDraining() {

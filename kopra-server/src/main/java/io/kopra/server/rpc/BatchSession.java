@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
@@ -27,6 +28,7 @@ final class BatchSession implements ResponseSink.Receiver {
     private final Reactor reactor;
     private final RequestQueue requests;
     private final Supplier<ShardMap> shardMap;
+    private final Supplier<Redirect> redirect;
     private final ClientConnection connection;
     private final Consumer<ResponseBatch> sender;
     private final ResponseSink sink;
@@ -42,11 +44,13 @@ final class BatchSession implements ResponseSink.Receiver {
             Reactor reactor,
             RequestQueue requests,
             Supplier<ShardMap> shardMap,
+            Supplier<Redirect> redirect,
             ClientConnection connection,
             Consumer<ResponseBatch> sender) {
         this.reactor = reactor;
         this.requests = requests;
         this.shardMap = shardMap;
+        this.redirect = redirect;
         this.connection = connection;
         this.sender = sender;
         sink = new ResponseSink(reactor, connection, this);
@@ -143,6 +147,9 @@ final class BatchSession implements ResponseSink.Receiver {
         do {
             ResponseBatch.Builder batch =
                     ResponseBatch.newBuilder().setShardMapVersion(shardMap.get().getVersion());
+            if (redirect.get().getShardCount() > 0) {
+                batch.setRedirect(redirect.get());
+            }
             // On the wire, an unknown field with the number of a known one is that field.
             UnknownFieldSet.Field.Builder encodedField = UnknownFieldSet.Field.newBuilder();
             for (int batchBytes = 0; index < totalCount && batchBytes < MAX_BATCH_BYTES; index++) {

@@ -7,6 +7,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.SenderClock;
@@ -28,21 +29,24 @@ public final class KopraService {
     private final Reactor reactor;
     private final RequestQueue requests;
     private final Supplier<ShardMap> shardMap;
+    private final Supplier<Redirect> redirect;
     private final Intervals intervals;
     private final LongConsumer onConnectionClosed;
     private final AtomicLong unsentBytes = new AtomicLong();
 
-    /** {@code shardMap} is called on any thread, and has version 0 while the node is empty. */
+    /** The suppliers are called on any thread. The shard map has version 0 while the node is empty. */
     public KopraService(
             Reactor reactor,
             RequestQueue requests,
             Supplier<ShardMap> shardMap,
+            Supplier<Redirect> redirect,
             Intervals intervals,
             LongConsumer onConnectionClosed) {
         this.onConnectionClosed = onConnectionClosed;
         this.reactor = reactor;
         this.requests = requests;
         this.shardMap = shardMap;
+        this.redirect = redirect;
         this.intervals = intervals;
     }
 
@@ -66,7 +70,7 @@ public final class KopraService {
     }
 
     BatchSession createSession(ClientConnection connection, Consumer<ResponseBatch> sender) {
-        return new BatchSession(reactor, requests, shardMap, connection, sender);
+        return new BatchSession(reactor, requests, shardMap, redirect, connection, sender);
     }
 
     RequestQueue getRequests() {

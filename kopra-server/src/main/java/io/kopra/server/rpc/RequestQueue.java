@@ -69,6 +69,7 @@ public final class RequestQueue {
         this.maxQueuedNanos = maxQueuedNanos;
         this.reactor = reactor;
         this.callHandler = callHandler;
+
         this.metrics = metrics;
         RequestDecoder.loadClasses();
     }
@@ -190,6 +191,7 @@ public final class RequestQueue {
             long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
             reactor.dispatchEvent(Priority.CLIENT, () -> {
                 long waitNanos = System.nanoTime() - queuedNanos;
+                callHandler.recordRequestDelay(waitNanos);
                 if (!isOnLoop) {
                     lastWaitNanos = waitNanos;
                 }

@@ -1,0 +1,40 @@
+package io.kopra.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Redirect;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RedirectTest extends FakeClusterFixture {
+    @BeforeEach
+    void redirectToLastSite() {
+        publishShardMap(1, nodes, 0);
+        home.redirect = Redirect.newBuilder().setShardCount(1).setSite("c").build();
+        waitUntilRoutedTo(nodes.get(2));
+        nodes.forEach(node -> node.requests.clear());
+    }
+
+    @Test
+    void usesTheNamedSiteUntilTheRedirectEnds() {
+        for (int count = 0; count < 20; count++) {
+            commitEmptyWrite(TIMEOUT).requireCommitted();
+        }
+        assertThat(nodes).extracting(node -> node.requests.size()).containsExactly(0, 0, 20);
+        assertThat(nodes.get(2).requests)
+                .extracting(request -> request.getCommit().getRedirectingSite())
+                .containsOnly("a");
+
+        home.redirect = Redirect.getDefaultInstance();
+        waitUntilRoutedTo(home);
+    }
+
+    @Test
+    void usesTheRedirectingNodeIfTheNamedSiteFails() {
+        nodes.get(2).close();
+
+        commitEmptyWrite(TIMEOUT).requireCommitted();
+
+        assertThat(home.requests).hasSize(1);
+    }
+}

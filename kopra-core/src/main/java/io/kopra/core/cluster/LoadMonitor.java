@@ -1,0 +1,176 @@
+package io.kopra.core.cluster;
+
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.LoadReport;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.Route;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Measures whether this node is slow and how busy it is, and exchanges that with its peers (journal/slow-machines.md).
+ *
+ * <p>A tick is <i>late</i> if client requests waited for the event loop, if the WAL's sync is slow, or if frames were
+ * delayed on the links to most peers, in either direction. One slow peer delays only one link. A node is <i>slow</i> if
+ * most recent ticks were late, which no single pause causes.
+ */
+public final class LoadMonitor {
+    /** What a request's latency budget allows beside its round trips. */
+    static final long MAX_DELAY_NANOS = Duration.ofMillis(25).toNanos();
+
+    /** A leader syncs while its entry travels, and reads need no sync, so a successor is faster only above this wait. */
+    private static final long MAX_SYNC_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final int WINDOW_TICKS = 25;
+    static final int MIN_SLOW_TICKS = 15;
+    private static final int MAX_FAST_TICKS = 7;
+
+    private static final class PeerLoad {
+        final int incarnation;
+        final FrameDelays frameDelays;
+        LoadReport report = LoadReport.getDefaultInstance();
+        boolean hasReported;
+        boolean hasLateFrames;
+
+        PeerLoad(int incarnation, FrameDelays frameDelays) {
+            this.incarnation = incarnation;
+            this.frameDelays = frameDelays;
+        }
+    }
+
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final Messenger messenger;
+    private final LongSupplier syncWaitNanos;
+    private final Map<Peer, PeerLoad> peerLoads = new HashMap<>();
+    private final DelayCounter requestDelays = new DelayCounter(MAX_DELAY_NANOS);
+    private final LoadReport.Builder ownReport = LoadReport.newBuilder();
+    private final long startNanos;
+
+    /** One bit for each tick of the window. The lowest is the latest. */
+    private int lateTicks;
+
+    // The totals when the present sample of the rates started.
+    private long sampledNanos;
+    private long sampledCpuNanos;
+    private long sampledRequestCount;
+
+    /** {@code syncWaitNanos} returns how long the oldest unsynced WAL batch has waited. */
+    public LoadMonitor(NodeRuntime runtime, Topology topology, Messenger messenger, LongSupplier syncWaitNanos) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.messenger = messenger;
+        this.syncWaitNanos = syncWaitNanos;
+        startNanos = runtime.getNowNanos();
+        sampledNanos = startNanos;
+    }
+
+    public static boolean isSlow(LoadReport report) {
+        return report.getLateTickCount() >= MIN_SLOW_TICKS;
+    }
+
+    /** A node can be neither slow nor fast. */
+    public static boolean isFast(LoadReport report) {
+        return report.getLateTickCount() <= MAX_FAST_TICKS;
+    }
+
+    /** Called before the messages of each frame are handled. */
+    public void recordFrame(Peer peer, Frame frame) {
+        PeerLoad load = peerLoads.get(peer);
+        if (load == null || load.incarnation != frame.getSenderIncarnation()) {
+            load = new PeerLoad(frame.getSenderIncarnation(), new FrameDelays(runtime.intervals()));
+            peerLoads.put(peer, load);
+        }
+        if (frame.getSentNanos() != 0 && !frame.getIsBulk() && frame.getRoute() == Route.DIRECT) {
+            load.frameDelays.recordFrame(frame.getSentNanos(), runtime.getNowNanos());
+        }
+    }
+
+    /** Records how long a batch of client requests has waited for the event loop. */
+    public void recordRequestDelay(long delayNanos) {
+        requestDelays.recordDelay(delayNanos);
+    }
+
+    public void handleReport(Peer peer, LoadReport report) {
+        PeerLoad load = peerLoads.get(peer);
+        if (load != null) {
+            load.report = report;
+            load.hasReported = true;
+        }
+    }
+
+    /** Returns whether the peer's present incarnation has sent a report. */
+    public boolean hasReport(Peer peer) {
+        PeerLoad load = peerLoads.get(peer);
+        return load != null && load.hasReported;
+    }
+
+    /** Returns the peer's latest report, or the default instance if there is none. */
+    public LoadReport getReport(Peer peer) {
+        PeerLoad load = peerLoads.get(peer);
+        return load == null ? LoadReport.getDefaultInstance() : load.report;
+    }
+
+    /** Returns how many of the latest {@code tickCount} ticks were late. */
+    public int countLateTicks(int tickCount) {
+        return Integer.bitCount(lateTicks & ((1 << tickCount) - 1));
+    }
+
+    /** Ends the measurements of one tick, and returns the result. */
+    public LoadReport finishTick() {
+        peerLoads.keySet().retainAll(topology.getPeers());
+        int lateLinkCount = 0;
+        for (Peer peer : topology.getPeers()) {
+            PeerLoad load = peerLoads.get(peer);
+            if (load != null) {
+                load.hasLateFrames = load.frameDelays.finishTick();
+                lateLinkCount += peer.isResponsive() && (load.hasLateFrames || load.report.getHasLateFrames()) ? 1 : 0;
+            }
+        }
+        boolean isLate = requestDelays.finishTick()
+                || syncWaitNanos.getAsLong() > MAX_SYNC_WAIT_NANOS
+                || 2 * lateLinkCount > topology.getPeers().size();
+        lateTicks = (lateTicks << 1) | (isLate ? 1 : 0);
+        sampleRatesIfDue();
+        return ownReport
+                .setLateTickCount(countLateTicks(WINDOW_TICKS))
+                .setIsStarting(runtime.getNowNanos() - startNanos
+                        < 2 * WINDOW_TICKS * runtime.intervals().getTickNanos())
+                .build();
+    }
+
+    private void sampleRatesIfDue() {
+        long elapsedNanos = runtime.getNowNanos() - sampledNanos;
+        if (elapsedNanos < runtime.intervals().getSettleNanos()) {
+            return;
+        }
+        long cpuNanos = runtime.environment().clock().getThreadClock().getCpuNanos();
+        long requestCount = runtime.events().getCount(EventCounts.Event.REQUESTS);
+        ownReport
+                .setLoopCpuPercent((int) ((cpuNanos - sampledCpuNanos) * 100 / elapsedNanos))
+                .setRequestsPerSecond((int) ((requestCount - sampledRequestCount) * 1e9 / elapsedNanos));
+        sampledNanos += elapsedNanos;
+        sampledCpuNanos = cpuNanos;
+        sampledRequestCount = requestCount;
+    }
+
+    /** Called with each heartbeat, whose frames the reports share. */
+    public void sendReports(int shedShardCount) {
+        for (Peer peer : topology.getPeers()) {
+            PeerLoad load = peerLoads.get(peer);
+            LoadReport.Builder report = ownReport
+                    .clone()
+                    .setShedShardCount(shedShardCount)
+                    .setHasLateFrames(load != null && load.hasLateFrames);
+            messenger.sendToMember(
+                    peer.getMemberId(),
+                    Lane.CONTROL,
+                    NodeMessage.newBuilder().setLoadReport(report).build());
+        }
+    }
+}

@@ -1,0 +1,273 @@
+package io.kopra.core.coordinator;
+
+import io.kopra.api.proto.Redirect;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.cluster.LoadMonitor;
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.LoadReport;
+import io.kopra.core.runtime.EventCounts;
+import io.kopra.core.runtime.NodeRuntime;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Decides which shards a slow or restarted node <i>sheds</i>: its successor leads their groups, serves their reads and
+ * gets their clients' requests, while this node goes on voting. Any decision is safe; it affects only speed
+ * (journal/slow-machines.md).
+ */
+public final class ShardShedding {
+    /** The requests a second that one tick takes back.  */
+    private static final int STEP_REQUESTS_PER_SECOND = 400;
+
+    private static final int SATURATED_CPU_PERCENT = 85;
+
+    /** A node has recovered while few of this many ticks are late. */
+    private static final int RECOVERY_TICKS = 10;
+
+    private static final int MAX_RECOVERED_LATE_TICKS = 3;
+
+    /** A successor that is slow for longer is not just working off the requests that had waited for this node. */
+    private static final int MAX_SLOW_SUCCESSOR_TICKS = 50;
+
+    private static final int MIN_BACKOFF_LEASES = 10;
+    private static final int MAX_BACKOFF_LEASES = 160;
+
+    /** For this long after its start, a slow node is taken to be compiling its code, for which it needs its load. */
+    private static final int WARM_UP_LEASES = 30;
+
+    private enum Phase {
+        SERVING,
+        /** The node sheds every shard, and holds no lease, so that no commit waits for it. */
+        SHEDDING,
+        RESUMING
+    }
+
+    private final NodeRuntime runtime;
+    private final Topology topology;
+    private final LoadMonitor monitor;
+    private final LeaseHolder leases;
+
+    private Phase phase;
+    private double shedFraction;
+    private Redirect redirect = Redirect.getDefaultInstance();
+
+    /** How long the node must have recovered before it resumes. Without its load, a slow node may look fast. */
+    private long backoffNanos;
+
+    private long resumeNanos;
+    private long earliestShedNanos;
+    private long lastSheddingNanos;
+    private int slowSuccessorTickCount;
+
+    // Derived from the shard map of this version.
+    private long shardMapVersion;
+    private int[] votingShards = new int[0];
+    private List<VoterSet> voterSets = List.of();
+
+    /** {@code isRestart} if other sites may have taken over from an earlier incarnation. */
+    public ShardShedding(
+            NodeRuntime runtime, Topology topology, LoadMonitor monitor, LeaseHolder leases, boolean isRestart) {
+        this.runtime = runtime;
+        this.topology = topology;
+        this.monitor = monitor;
+        this.leases = leases;
+        earliestShedNanos =
+                runtime.getNowNanos() + WARM_UP_LEASES * runtime.intervals().leaseNanos();
+        phase = isRestart ? Phase.SHEDDING : Phase.SERVING;
+        if (isRestart) {
+            shedFraction = 1;
+            resumeNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
+            redirect = createFullRedirect(topology.getShardMap());
+        }
+    }
+
+    /** Returns the redirect of a node that has restarted, and does not know its successor yet. */
+    public static Redirect createFullRedirect(ShardMap shardMap) {
+        return Redirect.newBuilder().setShardCount(shardMap.getShardsCount()).build();
+    }
+
+    /** Returns what this node's clients should send to another site. */
+    public Redirect getRedirect() {
+        return redirect;
+    }
+
+    /** Returns how many of its own shards this node sheds. */
+    public int countShedShards() {
+        return (int) Math.ceil(shedFraction * votingShards.length);
+    }
+
+    /** Returns whether the voter of {@code site}, which may be this node, sheds {@code shard}. */
+    public boolean isShed(VoterSet voters, int site, int shard) {
+        Peer peer = voters.findPeer(site);
+        if (peer != null && peer.isSuspected()) {
+            return false;
+        }
+        int shardCount = peer == null
+                ? redirect.getShardCount()
+                : monitor.getReport(peer).getShedShardCount();
+        return shard >= topology.getShardMap().getShardsCount() - shardCount;
+    }
+
+    /** Called once per tick, before the takeovers and the lease requests. */
+    public void runTick(boolean isReportDue) {
+        LoadReport own = monitor.finishTick();
+        if (phase != Phase.SERVING || LoadMonitor.isSlow(own)) {
+            updateShards();
+            int successorSite = findSuccessorSite();
+            updatePhase(own, listSuccessors(successorSite));
+            updateRedirect(successorSite);
+            leases.setDecliningGrants(phase == Phase.SHEDDING);
+        }
+        if (isReportDue) {
+            monitor.sendReports(redirect.getShardCount());
+        }
+    }
+
+    private void updatePhase(LoadReport own, List<Peer> successors) {
+        List<LoadReport> reports = successors.stream().map(monitor::getReport).toList();
+        if (successors.isEmpty() || !canOthersServe(successors)) {
+            if (phase != Phase.SERVING) {
+                earliestShedNanos = Math.max(earliestShedNanos, runtime.getNowNanos() + backoffNanos);
+                takeBackFraction(1);
+            }
+        } else if (phase == Phase.SHEDDING) {
+            if (successors.stream().allMatch(monitor::hasReport)) {
+                resumeIfDue(own, reports);
+            }
+        } else if (shouldShed(own, reports)) {
+            startShedding();
+        } else if (phase == Phase.RESUMING
+                && voterSets.stream().allMatch(leases::hasMajorityGrant)
+                && (monitor.countLateTicks(1) == 0 || arePeersSlow())) {
+            takeBackFraction((double) STEP_REQUESTS_PER_SECOND / Math.max(1, findHighestRate(reports)));
+        }
+    }
+
+    /** Returns whether the successors and a majority of each shard's voters are live, and shed nothing themselves. */
+    private boolean canOthersServe(List<Peer> successors) {
+        return successors.stream()
+                        .allMatch(peer ->
+                                isServing(peer) && !monitor.getReport(peer).getIsStarting())
+                && voterSets.stream()
+                        .allMatch(voters ->
+                                SiteSets.countSites(voters.selectSites(this::isServing)) > voters.getMajority());
+    }
+
+    private boolean isServing(Peer peer) {
+        return !peer.isSuspected() && monitor.getReport(peer).getShedShardCount() == 0;
+    }
+
+    /** A node that relieves another does not shed, so that an overload cannot travel from site to site. */
+    private boolean shouldShed(LoadReport own, List<LoadReport> successors) {
+        return LoadMonitor.isSlow(own)
+                && !hasRecovered()
+                && runtime.getNowNanos() >= earliestShedNanos
+                && leases.getSubstitutedSites() == 0
+                && successors.stream()
+                        .allMatch(successor -> LoadMonitor.isFast(successor)
+                                && (phase == Phase.RESUMING || hasCapacity(successor, own)));
+    }
+
+    /** A saturated node that serves more than its successor is overloaded, and would overload the successor too. */
+    private static boolean hasCapacity(LoadReport successor, LoadReport own) {
+        return successor.getLoopCpuPercent() < SATURATED_CPU_PERCENT
+                && (own.getLoopCpuPercent() < SATURATED_CPU_PERCENT
+                        || own.getRequestsPerSecond() < successor.getRequestsPerSecond() * 3L / 4);
+    }
+
+    private void startShedding() {
+        long leaseNanos = runtime.intervals().leaseNanos();
+        boolean isRepeated = runtime.getNowNanos() - lastSheddingNanos < MAX_BACKOFF_LEASES * leaseNanos;
+        backoffNanos = Math.clamp(
+                isRepeated ? 4 * backoffNanos : 0, MIN_BACKOFF_LEASES * leaseNanos, MAX_BACKOFF_LEASES * leaseNanos);
+        phase = Phase.SHEDDING;
+        slowSuccessorTickCount = 0;
+        shedFraction = 1;
+        resumeNanos = runtime.getNowNanos() + backoffNanos;
+        runtime.countEvent(EventCounts.Event.SHEDDINGS);
+    }
+
+    private void resumeIfDue(LoadReport own, List<LoadReport> successors) {
+        long nowNanos = runtime.getNowNanos();
+        lastSheddingNanos = nowNanos;
+        int requestRate = own.getRequestsPerSecond() + findHighestRate(successors);
+        slowSuccessorTickCount = successors.stream().anyMatch(LoadMonitor::isSlow) ? slowSuccessorTickCount + 1 : 0;
+        if (arePeersSlow()) {
+            phase = Phase.RESUMING;
+        } else if (!hasRecovered()) {
+            resumeNanos = Math.max(resumeNanos, nowNanos + backoffNanos);
+        } else if (requestRate == 0 || (backoffNanos == 0 && requestRate <= STEP_REQUESTS_PER_SECOND)) {
+            takeBackFraction(1);
+        } else if (nowNanos >= resumeNanos || slowSuccessorTickCount > MAX_SLOW_SUCCESSOR_TICKS) {
+            phase = Phase.RESUMING;
+        }
+    }
+
+    private boolean hasRecovered() {
+        return monitor.countLateTicks(RECOVERY_TICKS) <= MAX_RECOVERED_LATE_TICKS;
+    }
+
+    /** Returns whether most peers are slow, which makes this node's links late too. */
+    private boolean arePeersSlow() {
+        return 2
+                        * topology.getPeers().stream()
+                                .map(monitor::getReport)
+                                .filter(LoadMonitor::isSlow)
+                                .count()
+                > topology.getPeers().size();
+    }
+
+    private void takeBackFraction(double fraction) {
+        shedFraction = Math.max(0, shedFraction - fraction);
+        if (shedFraction == 0) {
+            phase = Phase.SERVING;
+        }
+    }
+
+    private static int findHighestRate(List<LoadReport> reports) {
+        return reports.stream().mapToInt(LoadReport::getRequestsPerSecond).max().orElse(0);
+    }
+
+    private void updateShards() {
+        if (shardMapVersion != topology.getShardMap().getVersion()) {
+            shardMapVersion = topology.getShardMap().getVersion();
+            votingShards = IntStream.range(0, topology.getShardMap().getShardsCount())
+                    .filter(shard -> topology.findVotersIfVoting(shard) != null)
+                    .toArray();
+            voterSets = topology.listVoterSets().stream()
+                    .filter(voters -> voters.isVoting(topology.getSite()))
+                    .toList();
+        }
+    }
+
+    /** Returns the site that {@link Takeovers} chooses, or -1 if there is none. */
+    private int findSuccessorSite() {
+        int site = topology.getSite();
+        return voterSets.isEmpty()
+                ? -1
+                : voterSets.getFirst().findNearestSite(site, SiteSets.remove(topology.getStorageSites(), site));
+    }
+
+    private List<Peer> listSuccessors(int site) {
+        return voterSets.stream()
+                .filter(voters -> site >= 0 && voters.isVoting(site))
+                .map(voters -> Objects.requireNonNull(voters.findPeer(site)))
+                .distinct()
+                .toList();
+    }
+
+    private void updateRedirect(int successorSite) {
+        int shedCount = countShedShards();
+        redirect = shedCount == 0
+                ? Redirect.getDefaultInstance()
+                : Redirect.newBuilder()
+                        .setShardCount(
+                                topology.getShardMap().getShardsCount() - votingShards[votingShards.length - shedCount])
+                        .setSite(topology.getSiteName(successorSite))
+                        .build();
+    }
+}

@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: "Groups on {{ $labels.instance }} could not apply {{ $value }} messages. `kopra dead-letter list` names them."
 
+      - alert: KopraProcedureQuarantined
+        expr: kopra_procedure_quarantined > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has quarantined procedure {{ $labels.procedure }}. Its log has the reason."
+
       - alert: KopraReplicasDiverged
         expr: increase(kopra_diverged_groups_total[1h]) > 0
         labels: {severity: critical}

@@ -173,7 +173,7 @@ public final class ChangeLog {
         return lastSequence;
     }
 
-    /** Settles the accepts that every peer holds or that are older than the settle time. Called once per tick. */
+    /** Settles the accepts that every connected peer holds, or that are older than the settle time. Called once per tick. */
     public void settleAccepts() {
         listedGroups.releaseIfUnused();
         long sequence = isSettling ? 0 : findSettleableSequence();
@@ -215,11 +215,17 @@ public final class ChangeLog {
     private long findSettleableSequence() {
         long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getSettleNanos();
         for (RecentAccept accept : recentAccepts) {
-            if (accept.loggedNanos > cutoffNanos && findMissingSites(accept) != 0) {
+            if (accept.loggedNanos > cutoffNanos && isMissedByConnectedPeer(accept)) {
                 return accept.sequence - 1;
             }
         }
         return lastSequence;
+    }
+
+    private boolean isMissedByConnectedPeer(RecentAccept accept) {
+        VoterSet voters = topology.findVoters(accept.shard);
+        int connectedSites = voters == null ? SiteSets.ALL : voters.selectMemberSites(peer -> !peer.isDisconnected());
+        return (findMissingSites(accept) & connectedSites) != 0;
     }
 
     private int findMissingSites(RecentAccept accept) {

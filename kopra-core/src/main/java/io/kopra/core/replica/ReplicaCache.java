@@ -283,6 +283,15 @@ public final class ReplicaCache {
         updateWorkIndex(replica);
     }
 
+    /** Lets {@link #evictIfCold} take a replica whose entries cannot become stable before a full site has returned. */
+    public void indexRetainedEntriesIfCold(Replica replica) {
+        if (replica.isCold && replica.getWorkKinds() == WorkKind.RETAINED.getMask()) {
+            replica.isIndexRequested = true;
+            requestedWriteBacks.add(replica);
+            batches.startLinger();
+        }
+    }
+
     /**
      * Has a cold replica evicted with the next batch, once its write is stable. It is then still in the processor's
      * caches, and the garbage collector has fewer replicas to copy (journal/retirement.md).
@@ -300,8 +309,9 @@ public final class ReplicaCache {
         return replica.dirtySequence != 0
                 && placement.getPromotedSites() == 0
                 && SiteSets.countSites(placement.getReaderSites()) <= 1
-                && replica.stablePosition > replica.storedStart
-                && replica.getWorkKinds() == 0
+                && (replica.getWorkKinds() == 0
+                        ? replica.stablePosition > replica.storedStart
+                        : replica.isIndexRequested && replica.getWorkKinds() == WorkKind.RETAINED.getMask())
                 && !replica.isPinned();
     }
 

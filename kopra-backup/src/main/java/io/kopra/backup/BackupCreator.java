@@ -6,12 +6,10 @@ import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.BackupTask;
-import io.kopra.api.proto.CopyGroups;
-import io.kopra.api.proto.GroupEntries;
+import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.ListedGroup;
 import io.kopra.api.proto.PartitionIndex;
-import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.backup.repository.Backup;
@@ -25,13 +23,9 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Copies the groups of a running cluster to a repository. */
 public final class BackupCreator {
@@ -57,10 +51,13 @@ public final class BackupCreator {
         BackupManifest.Builder manifest =
                 createManifest(control.getShardMap()).setShardCount(1).setShardsPerPartition(1);
         repository.startBackup(manifest.build());
-        PartitionIndex index = copyGroups(
-                manifest.build(),
-                PartitionIndex.newBuilder(),
-                List.of(ListedGroup.newBuilder().setGroupId(groupId).build()));
+        PartitionIndex index = new PartitionExecutor(control, runner)
+                .copyGroups(
+                        repository,
+                        manifest.build(),
+                        PartitionIndex.newBuilder(),
+                        List.of(PartitionExecutor.assignGroup(
+                                ListedGroup.newBuilder().setGroupId(groupId).build(), GroupEntry.newBuilder())));
         if (index.getGroupsCount() == 0) {
             throw new BackupException("NOT_FOUND", "Nothing was ever committed to group " + groupId);
         }
@@ -115,7 +112,7 @@ public final class BackupCreator {
         ShardMap shardMap = control.fetchCurrentMap();
         List<String> finishedIds = repository.listFinishedIds();
         BackupManifest.Builder manifest =
-                createManifest(shardMap).setShardsPerPartition(Partition.chooseShardsPerPartition(shardMap));
+                createManifest(shardMap).setShardsPerPartition(new PartitionLister(control).chooseShardsPerPartition());
         for (String backupId : repository.listStartedIds().reversed()) {
             BackupManifest earlier = repository.readStartedManifest(backupId);
             boolean isFinished = finishedIds.contains(backupId);
@@ -129,12 +126,11 @@ public final class BackupCreator {
                 control.submitChange(BackupChange.Kind.RENEW_CUT, earlier.getRunId());
                 return earlier;
             }
-            if (isFull
-                    || (manifest.getBaseBackupIdsCount() > 0
-                            && earlier.getShardsPerPartition() != manifest.getShardsPerPartition())) {
+            if (isFull) {
                 break;
             }
-            manifest.addBaseBackupIds(backupId).setShardsPerPartition(earlier.getShardsPerPartition());
+            manifest.addBaseBackupIds(backupId)
+                    .setShardsPerPartition(Math.min(manifest.getShardsPerPartition(), earlier.getShardsPerPartition()));
             if (isFinished) {
                 break;
             }
@@ -160,10 +156,16 @@ public final class BackupCreator {
         try {
             Partitions.visitPartitions(
                     "Copying", Partition.listPartitions(started), runner, progressPrinter, partition -> {
-                        PartitionIndex existing = repository.findIndex(started.getBackupId(), partition.index());
-                        PartitionIndex index = existing != null ? existing : copyPartition(started, partition);
+                        BackupTaskResult result = runner.runPartitionTask(
+                                control,
+                                partition,
+                                BackupTask.newBuilder()
+                                        .setBackupId(started.getBackupId())
+                                        .setCopyPartition(
+                                                PartitionExecutor.describePartition(partition, control.getShardMap())
+                                                        .setManifest(started)));
                         synchronized (totals) {
-                            Backup.addToTotals(totals, index);
+                            Backup.addToTotals(totals, result.getTotals());
                         }
                     });
         } finally {
@@ -198,19 +200,20 @@ public final class BackupCreator {
         }
     }
 
-    /** Appends an entry to each group that has before-images, which an idle group would otherwise keep. */
     private static void releaseBeforeImages(
             ClusterControl control, TaskRunner runner, Consumer<String> progressPrinter) {
+        ShardMap shardMap = control.getShardMap();
         Partitions.visitPartitions(
                 "Releasing",
-                Partition.listPartitions(control.getShardMap()),
+                Partition.listPartitions(
+                        shardMap.getShardsCount(), new PartitionLister(control).chooseShardsPerPartition()),
                 runner,
                 progressPrinter,
-                partition -> runner.runTasks(
-                        assignGroups(
-                                new PartitionLister(control).listGroups(partition, /* onlyWithBeforeImages= */ true)),
-                        groups -> BackupTask.newBuilder()
-                                .setRelease(GroupEntries.newBuilder().addAllGroups(groups))));
+                partition -> runner.runPartitionTask(
+                        control,
+                        partition,
+                        BackupTask.newBuilder()
+                                .setReleasePartition(PartitionExecutor.describePartition(partition, shardMap))));
     }
 
     private void renewCut(long runId) {
@@ -222,61 +225,6 @@ public final class BackupCreator {
                 // If every renewal fails, the cut expires and the reads report it.
             }
         }
-    }
-
-    private PartitionIndex copyPartition(BackupManifest manifest, Partition partition) {
-        long recoveryCount =
-                control.getShardMap().getShardsList().subList(partition.firstShard(), partition.endShard()).stream()
-                        .mapToLong(Shard::getRecoveryCount)
-                        .sum();
-        Map<String, GroupEntry> baseEntries = manifest.getBaseBackupIdsList().stream()
-                .flatMap(baseId -> Stream.ofNullable(repository.findIndex(baseId, partition.index())))
-                .limit(1)
-                .filter(base -> base.getRecoveryCount() == recoveryCount)
-                .flatMap(base -> base.getGroupsList().stream())
-                .collect(Collectors.toMap(GroupEntry::getGroupId, entry -> entry));
-        PartitionIndex.Builder index =
-                PartitionIndex.newBuilder().setPartition(partition.index()).setRecoveryCount(recoveryCount);
-        List<ListedGroup> changedGroups = new ArrayList<>();
-        for (ListedGroup group :
-                new PartitionLister(control).listGroups(partition, /* onlyWithBeforeImages= */ false)) {
-            GroupEntry baseEntry = baseEntries.get(group.getGroupId());
-            if (baseEntry != null && baseEntry.getLogPosition() == group.getLastPosition()) {
-                index.addGroups(baseEntry);
-            } else {
-                changedGroups.add(group);
-            }
-        }
-        return copyGroups(manifest, index, changedGroups);
-    }
-
-    /** Copies {@code groups}, adds them to {@code index}, and stores it. */
-    private PartitionIndex copyGroups(BackupManifest manifest, PartitionIndex.Builder index, List<ListedGroup> groups) {
-        List<GroupEntry> entries = runner.runTasks(
-                assignGroups(groups),
-                batch -> BackupTask.newBuilder()
-                        .setBackupId(manifest.getBackupId())
-                        .setCopy(CopyGroups.newBuilder()
-                                .setCutEpoch(manifest.getCutEpoch())
-                                .addAllGroups(batch)));
-        index.setBackupId(manifest.getBackupId())
-                .addAllGroups(entries)
-                .setWrittenBytes(Backup.countStoredBytes(entries));
-        repository.putIndex(index.build());
-        return index.build();
-    }
-
-    /** A group's home reads it with no message to another site. */
-    private static List<TaskRunner.Assignment<GroupEntry>> assignGroups(List<ListedGroup> groups) {
-        return groups.stream()
-                .map(group -> new TaskRunner.Assignment<>(
-                        group.getGroupId(),
-                        group.getHomeSite(),
-                        GroupEntry.newBuilder()
-                                .setGroupId(group.getGroupId())
-                                .setLogPosition(group.getCommitPosition())
-                                .build()))
-                .toList();
     }
 
     /** Ids ascend even if the clock has stepped back. */

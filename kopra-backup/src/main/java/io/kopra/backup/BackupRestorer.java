@@ -11,6 +11,7 @@ import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.DeliveryMark;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.GroupRestore;
+import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListedGroup;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RestoreChunk;
@@ -187,24 +188,32 @@ public record BackupRestorer(
     private void visitOtherGroups(String stepName, Consumer<List<ListedGroup>> visitor) {
         Partitions.visitPartitions(
                 stepName,
-                Partition.listPartitions(control.getShardMap()),
+                Partition.listPartitions(
+                        control.getShardMap().getShardsCount(),
+                        new PartitionLister(control).chooseShardsPerPartition()),
                 runner,
                 progressPrinter,
                 partition -> visitor.accept(new PartitionLister(control)
-                        .listGroups(partition, /* onlyWithBeforeImages= */ false).stream()
+                        .listGroups(partition, ListGroupsRequest.getDefaultInstance()).stream()
                                 .filter(group -> backup.findGroup(group.getGroupId()) == null)
                                 .toList()));
     }
 
     private List<GroupEntry> restoreGroups(RestoreGroups settings, List<GroupRestore> groups) {
-        return runner.runTasks(
-                groups.stream()
-                        .map(group -> new TaskRunner.Assignment<>(
-                                group.getEntry().getGroupId(), group.getEntry().getHomeSite(), group))
-                        .toList(),
-                batch -> BackupTask.newBuilder()
-                        .setBackupId(backup.getManifest().getBackupId())
-                        .setRestore(settings.toBuilder().addAllGroups(batch)));
+        return runner
+                .runTasks(
+                        groups.stream()
+                                .map(group -> new TaskRunner.Assignment<>(
+                                        group.getEntry().getGroupId(),
+                                        group.getEntry().getHomeSite(),
+                                        group))
+                                .toList(),
+                        batch -> BackupTask.newBuilder()
+                                .setBackupId(backup.getManifest().getBackupId())
+                                .setRestore(settings.toBuilder().addAllGroups(batch)))
+                .stream()
+                .flatMap(result -> result.getGroupsList().stream())
+                .toList();
     }
 
     /** A run id that is reused with another backup or source group starts another restore. */

@@ -3,12 +3,12 @@ package io.kopra.backup;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
-import io.kopra.api.proto.ChunkExtent;
 import io.kopra.api.proto.DeliveryMark;
 import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.StoredGroup;
 import io.kopra.backup.storage.ConcurrentTasks;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -107,8 +107,9 @@ final class MessagesInFlight {
 
     /** A group's marks and messages precede its rows, except in a backup that was converted from format 1. */
     private void visitQueueChunks(GroupEntry group, Consumer<GroupChunk> visitor) {
-        for (ChunkExtent extent : group.getChunksList()) {
-            GroupChunk chunk = backup.getRepository().readChunk(extent);
+        StoredGroup stored = new StoredGroup(backup.getRepository(), group);
+        for (int index = 0; index < stored.getBatchCount(); index++) {
+            GroupChunk chunk = stored.readBatch(index);
             visitor.accept(chunk);
             if (chunk.hasStoredState() && chunk.getRowsCount() + chunk.getTransactionRowsCount() > 0) {
                 return;

@@ -9,9 +9,9 @@ import io.kopra.api.Shards;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
-import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.repository.Partition;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.AdminClient;
@@ -45,6 +45,11 @@ public final class NodeTaskRunner implements TaskRunner {
 
     private static final Duration FAILED_NODE_DELAY = Duration.ofSeconds(30);
 
+    /** The load and the failures of nodes, which the runners of one process may share. */
+    public static final class NodeUsages {
+        private final Map<Integer, NodeUsage> usagesByMemberId = new ConcurrentHashMap<>();
+    }
+
     private static final class NodeUsage {
         final Semaphore permits = new Semaphore(TASKS_PER_NODE, true);
         volatile long retryNanos = System.nanoTime();
@@ -54,10 +59,12 @@ public final class NodeTaskRunner implements TaskRunner {
     private final ClusterControl control;
     private final BackupTask template;
     private final Consumer<String> progressPrinter;
-    private final Map<Integer, NodeUsage> nodes = new ConcurrentHashMap<>();
+    private final NodeUsages nodes;
 
     /** {@code template} has the repository's location and the limits of each task. */
-    public NodeTaskRunner(ClusterControl control, BackupTask template, Consumer<String> progressPrinter) {
+    public NodeTaskRunner(
+            ClusterControl control, BackupTask template, NodeUsages nodes, Consumer<String> progressPrinter) {
+        this.nodes = nodes;
         this.control = control;
         this.template = template;
         this.progressPrinter = progressPrinter;
@@ -70,13 +77,31 @@ public final class NodeTaskRunner implements TaskRunner {
     }
 
     @Override
-    public <T> List<GroupEntry> runTasks(
+    public <T> List<BackupTaskResult> runTasks(
             List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask) {
         return runAtSites(assignments, createTask, 0);
     }
 
+    @Override
+    public BackupTaskResult runPartitionTask(ClusterControl cluster, Partition partition, BackupTask.Builder task) {
+        for (int siteOffset = 0; ; siteOffset++) {
+            ShardMap shardMap = cluster.getShardMap();
+            int site = (partition.index() + siteOffset) % shardMap.getSitesCount();
+            try {
+                return runOnNode(
+                        ClusterControl.findVoter(shardMap, partition.firstShard(), site),
+                        task.mergeFrom(template).build());
+            } catch (BackupException exception) {
+                if (siteOffset == shardMap.getSitesCount() - 1
+                        || Thread.currentThread().isInterrupted()) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
     /** Runs each assignment {@code siteOffset} sites after its own. */
-    private <T> List<GroupEntry> runAtSites(
+    private <T> List<BackupTaskResult> runAtSites(
             List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask, int siteOffset) {
         ShardMap shardMap = control.getShardMap();
         Map<Integer, List<Assignment<T>>> assignmentsByMemberId = assignments.stream()
@@ -86,7 +111,7 @@ public final class NodeTaskRunner implements TaskRunner {
         List<Member> members = shardMap.getMembersList().stream()
                 .filter(member -> assignmentsByMemberId.containsKey(member.getMemberId()))
                 .toList();
-        Queue<GroupEntry> results = new ConcurrentLinkedQueue<>();
+        Queue<BackupTaskResult> results = new ConcurrentLinkedQueue<>();
         boolean isLastSite = siteOffset == shardMap.getSitesCount() - 1;
         ConcurrentTasks.runForEach(members, members.size(), member -> {
             List<Assignment<T>> memberAssignments = requireNonNull(assignmentsByMemberId.get(member.getMemberId()));
@@ -94,7 +119,7 @@ public final class NodeTaskRunner implements TaskRunner {
                 BackupTask.Builder task =
                         createTask.apply(batch.stream().map(Assignment::work).toList());
                 try {
-                    results.addAll(runOnNode(member, task.mergeFrom(template).build()));
+                    results.add(runOnNode(member, task.mergeFrom(template).build()));
                 } catch (BackupException exception) {
                     if (isLastSite || Thread.currentThread().isInterrupted()) {
                         throw exception;
@@ -106,8 +131,8 @@ public final class NodeTaskRunner implements TaskRunner {
         return List.copyOf(results);
     }
 
-    private List<GroupEntry> runOnNode(Member member, BackupTask task) {
-        NodeUsage node = nodes.computeIfAbsent(member.getMemberId(), _ -> new NodeUsage());
+    private BackupTaskResult runOnNode(Member member, BackupTask task) {
+        NodeUsage node = nodes.usagesByMemberId.computeIfAbsent(member.getMemberId(), _ -> new NodeUsage());
         return ConcurrentTasks.callWithPermits(node.permits, 1, () -> {
             BackupException lastFailure = node.lastFailure;
             if (lastFailure != null && System.nanoTime() - node.retryNanos < 0) {
@@ -128,7 +153,8 @@ public final class NodeTaskRunner implements TaskRunner {
                 throw new BackupException(
                         result.getErrorCode(), "Node %s: %s".formatted(member.getNodeName(), result.getErrorMessage()));
             }
-            return result.getGroupsList();
+            result.getNoticesList().forEach(progressPrinter);
+            return result;
         });
     }
 

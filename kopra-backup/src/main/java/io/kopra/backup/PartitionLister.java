@@ -22,18 +22,24 @@ import java.util.concurrent.LinkedBlockingQueue;
  * merged. Each of those voters has the map of {@code control}, so any later commit reaches a voter that has it.
  */
 record PartitionLister(ClusterControl control) {
-    /** Returns each group with the highest positions that a voter has listed, ordered by id. */
-    List<ListedGroup> listGroups(Partition partition, boolean onlyWithBeforeImages) {
+    /** Lists one shard, to estimate the number of groups. */
+    int chooseShardsPerPartition() {
+        int groupCount = listGroups(new Partition(0, 0, 1), ListGroupsRequest.getDefaultInstance())
+                .size();
+        return Partition.chooseShardsPerPartition(control.getShardMap(), groupCount);
+    }
+
+    /** Returns each group that {@code template} selects, with the highest positions that a voter has listed, by id. */
+    List<ListedGroup> listGroups(Partition partition, ListGroupsRequest template) {
         long deadlineNanos = System.nanoTime() + control.getTimeout().toNanos();
         for (ShardMap shardMap = control.getShardMap(); ; shardMap = control.fetchCurrentMap()) {
             try {
                 Map<String, ListedGroup> groups = new TreeMap<>();
                 for (int shard = partition.firstShard(); shard < partition.endShard(); ) {
                     ShardRange range = findRangeWithSameVoters(shardMap, shard, partition.endShard());
-                    ListGroupsRequest request = ListGroupsRequest.newBuilder()
+                    ListGroupsRequest request = template.toBuilder()
                             .setIncludesDeleted(true)
                             .setShards(range)
-                            .setOnlyWithBeforeImages(onlyWithBeforeImages)
                             .build();
                     listAtMajority(shardMap, request)
                             .forEach(group -> groups.merge(group.getGroupId(), group, PartitionLister::mergeGroups));

@@ -2,6 +2,9 @@ package io.kopra.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
+import io.kopra.cli.framework.CommandError;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -29,6 +32,24 @@ class BadInputTest {
         cli.runJson("bench", "mail", "--rate", 0, "--config", "client.yaml").requireError(2, "USAGE", "--rate");
         assertThat(cli.runJson("put", "--help").requireSuccess().get("help").getAsString())
                 .contains("--base-position");
+    }
+
+    @Test
+    void helpCommandPrintsTheHelp() {
+        assertThat(cli.runJson("help").requireSuccess())
+                .isEqualTo(cli.runJson("--help").requireSuccess());
+        assertThat(cli.runText("help", "backup", "create").text()).contains("--full");
+    }
+
+    @Test
+    void refusalOfAProcedureShowsItsCode() {
+        RequestError error = RequestError.newBuilder()
+                .setCode(ErrorCode.CONDITION_FAILED)
+                .setRefusalCode("OVER_QUOTA")
+                .setMessage("Full")
+                .build();
+
+        assertThat(CommandError.fromRequestError(error)).hasToString("CONDITION_FAILED (OVER_QUOTA): Full");
     }
 
     @Test

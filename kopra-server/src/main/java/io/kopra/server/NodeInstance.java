@@ -22,6 +22,7 @@ import io.kopra.server.rpc.AdminService;
 import io.kopra.server.rpc.BackupTasks;
 import io.kopra.server.rpc.ConnectionLimits;
 import io.kopra.server.rpc.KopraService;
+import io.kopra.server.rpc.NodeTaskHost;
 import io.kopra.server.rpc.RequestQueue;
 import io.kopra.server.rpc.RpcServer;
 import io.kopra.server.rpc.StatusCollector;
@@ -193,7 +194,7 @@ final class NodeInstance {
                         node,
                         this::readStatusWithUsage,
                         new StatusCollector(config.network(), monitor::getShardMap),
-                        new BackupTasks(config.network(), monitor::getShardMap),
+                        new BackupTasks(config.network(), monitor::getShardMap, new NodeTaskHost(reactor, node)),
                         storage::eraseDeletedData),
                 network);
     }

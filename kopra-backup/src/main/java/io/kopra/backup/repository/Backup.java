@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.BackupManifest;
-import io.kopra.api.proto.ChunkExtent;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
@@ -15,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A finished backup. Finding a group reads one index. Thread-safe. */
 public final class Backup {
-    private static final int MAX_CACHED_INDEXES = 128;
+    private static final int MAX_CACHED_GROUPS = 1 << 20;
 
     private final Repository repository;
     private final BackupManifest manifest;
-    private final Cache<Integer, Map<String, GroupEntry>> entriesByPartition =
-            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_INDEXES).build();
+    private final Cache<Integer, Map<String, GroupEntry>> entriesByPartition = CacheBuilder.newBuilder()
+            .maximumWeight(MAX_CACHED_GROUPS)
+            .<Integer, Map<String, GroupEntry>>weigher((_, entries) -> entries.size())
+            .build();
 
     Backup(Repository repository, BackupManifest manifest) {
         this.repository = repository;
@@ -60,20 +61,27 @@ public final class Backup {
 
     /** Adds the groups of {@code index} to the totals of {@code manifest}. */
     public static void addToTotals(BackupManifest.Builder manifest, PartitionIndex index) {
-        manifest.setGroupCount(manifest.getGroupCount() + index.getGroupsCount())
-                .setTotalBytes(manifest.getTotalBytes() + countStoredBytes(index.getGroupsList()))
-                .setWrittenBytes(manifest.getWrittenBytes() + index.getWrittenBytes());
+        manifest.setWrittenBytes(manifest.getWrittenBytes() + index.getWrittenBytes());
         for (GroupEntry group : index.getGroupsList()) {
-            manifest.setRowCount(manifest.getRowCount() + group.getRowCount())
-                    .setUncompressedBytes(manifest.getUncompressedBytes() + group.getSizeBytes())
-                    .setHighestClientPosition(Math.max(manifest.getHighestClientPosition(), group.getClientPosition()));
+            addToTotals(
+                    manifest,
+                    BackupManifest.newBuilder()
+                            .setGroupCount(1)
+                            .setRowCount(group.getRowCount())
+                            .setTotalBytes(group.getStoredBytes())
+                            .setUncompressedBytes(group.getSizeBytes())
+                            .setHighestClientPosition(group.getClientPosition())
+                            .build());
         }
     }
 
-    public static long countStoredBytes(List<GroupEntry> groups) {
-        return groups.stream()
-                .flatMap(group -> group.getChunksList().stream())
-                .mapToLong(ChunkExtent::getLength)
-                .sum();
+    public static void addToTotals(BackupManifest.Builder manifest, BackupManifest totals) {
+        manifest.setGroupCount(manifest.getGroupCount() + totals.getGroupCount())
+                .setRowCount(manifest.getRowCount() + totals.getRowCount())
+                .setTotalBytes(manifest.getTotalBytes() + totals.getTotalBytes())
+                .setWrittenBytes(manifest.getWrittenBytes() + totals.getWrittenBytes())
+                .setUncompressedBytes(manifest.getUncompressedBytes() + totals.getUncompressedBytes())
+                .setHighestClientPosition(
+                        Math.max(manifest.getHighestClientPosition(), totals.getHighestClientPosition()));
     }
 }

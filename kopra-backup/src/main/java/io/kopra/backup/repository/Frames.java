@@ -20,9 +20,13 @@ final class Frames {
     private Frames() {}
 
     static byte[] encodeFrame(MessageLite message) {
-        Limits.checkLimit("Backup object size in bytes", message.getSerializedSize(), MAX_MESSAGE_BYTES);
+        return encodeFrame(message.toByteArray());
+    }
+
+    static byte[] encodeFrame(byte[] message) {
+        Limits.checkLimit("Backup object size in bytes", message.length, MAX_MESSAGE_BYTES);
         try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
-            return compressor.setLevel(COMPRESSION_LEVEL).setChecksum(true).compress(message.toByteArray());
+            return compressor.setLevel(COMPRESSION_LEVEL).setChecksum(true).compress(message);
         }
     }
 

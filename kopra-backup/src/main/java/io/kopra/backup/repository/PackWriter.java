@@ -7,6 +7,8 @@ import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.backup.storage.ObjectStore;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Compresses chunks and stores them in packs. They are durable after {@link #flushPack}. Thread-safe. */
 public final class PackWriter {
@@ -18,34 +20,56 @@ public final class PackWriter {
     private long packId = random.nextLong();
     private ByteString content = ByteString.EMPTY;
 
+    private long writtenBytes;
+
     private record Pack(long id, ByteString content) {}
 
     public PackWriter(Repository repository) {
         store = repository.store();
     }
 
-    /** Appends {@code chunk} to the group that {@code entry} describes. */
+    /** Appends {@code chunk} to the group that {@code entry} describes, which has no chunk list. */
     public void writeChunk(GroupEntry.Builder entry, GroupChunk chunk) {
-        byte[] frame = Frames.encodeFrame(chunk);
-        ChunkExtent.Builder extent = entry.setRowCount(entry.getRowCount() + chunk.getRowsCount())
+        ChunkExtent extent = writeFrames(List.of(Frames.encodeFrame(chunk))).getFirst();
+        entry.setRowCount(entry.getRowCount() + chunk.getRowsCount())
                 .setSizeBytes(entry.getSizeBytes() + chunk.getSerializedSize())
+                .setStoredBytes(entry.getStoredBytes() + extent.getLength())
                 .setHasOutboxMessages(entry.getHasOutboxMessages() || chunk.getHasOutboxMessages())
                 .setHomeSite(chunk.getHomeSite())
-                .addChunksBuilder()
-                .setLength(frame.length)
-                .setChecksum(Frames.computeChecksum(frame));
+                .addChunks(extent);
+        if (!entry.getPackIdsList().contains(extent.getPackId())) {
+            entry.addPackIds(extent.getPackId());
+        }
+    }
+
+    /** Stores {@code frames} next to each other, so that one request reads them. */
+    List<ChunkExtent> writeFrames(List<byte[]> frames) {
+        List<ChunkExtent> extents = new ArrayList<>();
         Pack fullPack;
         synchronized (this) {
-            extent.setPackId(packId).setOffset(content.size());
-            content = content.concat(UnsafeByteOperations.unsafeWrap(frame));
+            for (byte[] frame : frames) {
+                extents.add(ChunkExtent.newBuilder()
+                        .setPackId(packId)
+                        .setOffset(content.size())
+                        .setLength(frame.length)
+                        .setChecksum(Frames.computeChecksum(frame))
+                        .build());
+                content = content.concat(UnsafeByteOperations.unsafeWrap(frame));
+                writtenBytes += frame.length;
+            }
             fullPack = content.size() >= PACK_BYTES ? takePack() : null;
         }
         if (fullPack != null) {
             storePack(fullPack);
         }
+        return extents;
     }
 
-    /** Must not run concurrently with {@link #writeChunk}. */
+    public synchronized long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    /** Must not run concurrently with a write. */
     public void flushPack() {
         storePack(takePack());
     }

@@ -10,20 +10,22 @@ public record Partition(int index, int firstShard, int endShard) {
     private static final int MAX_SHARDS = 64;
     private static final int PARTITIONS_PER_NODE = 4;
 
-    public static int chooseShardsPerPartition(ShardMap shardMap) {
-        return Math.clamp(
-                shardMap.getShardsCount() / (PARTITIONS_PER_NODE * shardMap.getMembersCount()), 1, MAX_SHARDS);
-    }
+    /** Restoring one group reads the index of its partition. */
+    private static final int TARGET_GROUP_COUNT = 20_000;
 
-    public static List<Partition> listPartitions(ShardMap shardMap) {
-        return listPartitions(shardMap.getShardsCount(), chooseShardsPerPartition(shardMap));
+    /** Returns a power of two, so that a partition lies within one partition of any backup that has larger ones. */
+    public static int chooseShardsPerPartition(ShardMap shardMap, int groupsPerShard) {
+        int shardCount = Math.min(
+                shardMap.getShardsCount() / (PARTITIONS_PER_NODE * shardMap.getMembersCount()),
+                TARGET_GROUP_COUNT / Math.max(1, groupsPerShard));
+        return Integer.highestOneBit(Math.clamp(shardCount, 1, MAX_SHARDS));
     }
 
     public static List<Partition> listPartitions(BackupManifest manifest) {
         return listPartitions(manifest.getShardCount(), manifest.getShardsPerPartition());
     }
 
-    private static List<Partition> listPartitions(int shardCount, int size) {
+    public static List<Partition> listPartitions(int shardCount, int size) {
         return IntStream.range(0, Math.ceilDiv(shardCount, size))
                 .mapToObj(index -> new Partition(index, index * size, Math.min(shardCount, (index + 1) * size)))
                 .toList();

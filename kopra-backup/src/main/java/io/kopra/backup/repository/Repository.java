@@ -5,11 +5,15 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.ChunkExtent;
+import io.kopra.api.proto.ChunkList;
 import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.storage.ObjectStore;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,11 +22,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Backups that share the chunks of unchanged groups. Thread-safe. An object is written only after those that it names:
+ * Backups that share unchanged chunks. Thread-safe. An object is written only after those that it names:
  *
  * <ul>
  *   <li>{@code started/BACKUP}: the manifest without totals, before anything else.
- *   <li>{@code packs/XX/PACK}: chunks of any groups.
+ *   <li>{@code packs/XX/PACK}: chunks and chunk lists of any groups.
  *   <li>{@code indexes/BACKUP.PARTITION}: where each group of a run of shards has its chunks.
  *   <li>{@code finished/BACKUP}: the manifest.
  * </ul>
@@ -61,6 +65,11 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     /** Throws {@link BackupException} if the backup was never started here, or is deleted. */
     public BackupManifest readStartedManifest(String backupId) {
         return readManifest(STARTED, backupId);
+    }
+
+    /** Returns null if the backup is deleted. */
+    public @Nullable BackupManifest findStartedManifest(String backupId) {
+        return readMessage(BackupManifest.parser(), STARTED + "/" + backupId);
     }
 
     /** Returns a finished backup, or the latest one if {@code backupId} is null. */
@@ -108,15 +117,38 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         return index;
     }
 
-    public GroupChunk readChunk(ChunkExtent extent) {
-        String name = formatPackName(extent.getPackId());
-        byte[] frame = store.readRange(name, extent.getOffset(), extent.getLength());
-        if (frame == null || Frames.computeChecksum(frame) != extent.getChecksum()) {
+    /** Returns an empty list if the group has none. */
+    public ChunkList readChunkList(GroupEntry entry) {
+        return entry.hasChunkList()
+                ? readFrames(ChunkList.parser(), List.of(entry.getChunkList())).getFirst()
+                : ChunkList.getDefaultInstance();
+    }
+
+    /** The extents must follow each other in one pack. */
+    List<GroupChunk> readChunks(List<ChunkExtent> extents) {
+        return readFrames(GroupChunk.parser(), extents);
+    }
+
+    private <T> List<T> readFrames(Parser<T> parser, List<ChunkExtent> extents) {
+        String name = formatPackName(extents.getFirst().getPackId());
+        int firstOffset = extents.getFirst().getOffset();
+        int length = extents.stream().mapToInt(ChunkExtent::getLength).sum();
+        byte[] frames = store.readRange(name, firstOffset, length);
+        if (frames == null || frames.length < length) {
             throw BackupException.createDamageException(
-                    describeObject(name),
-                    frame == null ? "it is missing" : "checksum mismatch at offset " + extent.getOffset());
+                    describeObject(name), frames == null ? "it is missing" : "it is truncated");
         }
-        return Frames.decodeFrame(GroupChunk.parser(), frame, describeObject(name));
+        List<T> messages = new ArrayList<>();
+        for (ChunkExtent extent : extents) {
+            int start = extent.getOffset() - firstOffset;
+            byte[] frame = Arrays.copyOfRange(frames, start, start + extent.getLength());
+            if (Frames.computeChecksum(frame) != extent.getChecksum()) {
+                throw BackupException.createDamageException(
+                        describeObject(name), "checksum mismatch at offset " + extent.getOffset());
+            }
+            messages.add(Frames.decodeFrame(parser, frame, describeObject(name)));
+        }
+        return messages;
     }
 
     /**
@@ -140,8 +172,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
                         : findIndex(otherId, partition.index());
                 Stream.ofNullable(index)
                         .flatMap(present -> present.getGroupsList().stream())
-                        .flatMap(group -> group.getChunksList().stream())
-                        .map(ChunkExtent::getPackId)
+                        .flatMap(group -> group.getPackIdsList().stream())
                         .distinct()
                         .forEach(packId -> unusedNames.remove(formatPackName(packId)));
             }

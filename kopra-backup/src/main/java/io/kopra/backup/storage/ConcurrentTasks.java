@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -66,6 +68,16 @@ public final class ConcurrentTasks {
                 permits.release(permitCount);
             }
         });
+    }
+
+    /** Waits for {@code call}. An interrupt of the waiting thread interrupts it too. */
+    public static <T> T callOnExecutor(ExecutorService executor, Callable<T> call) {
+        Future<T> result = executor.submit(call);
+        try {
+            return callBlocking(result::get);
+        } finally {
+            result.cancel(true);
+        }
     }
 
     public static void sleepFor(Duration duration) {

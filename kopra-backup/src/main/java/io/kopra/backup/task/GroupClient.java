@@ -1,6 +1,5 @@
 package io.kopra.backup.task;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.CodedInputStream;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.CommitRequest;
@@ -17,18 +16,24 @@ import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.function.IntConsumer;
 
 /** The requests of backups and restores, with one timeout and one bandwidth limit. Failures name their group. */
-public record GroupClient(KopraClient client, Duration timeout, RateLimiter byteLimiter) {
+public record GroupClient(KopraClient client, Duration timeout, IntConsumer byteLimiter) {
     public GroupClient(KopraClient client, Duration timeout) {
-        this(client, timeout, RateLimiter.create(Double.POSITIVE_INFINITY));
+        this(client, timeout, _ -> {});
     }
 
     /** Returns whether the group has sent or received a message. */
     public boolean usesQueues(String groupId) {
-        return parseChunk(executeRead(
-                        groupId, createExport(ExportGroup.newBuilder().setOmitsContents(true))))
-                .getUsesQueues();
+        return parseChunk(readHead(groupId, 0)).getUsesQueues();
+    }
+
+    /** Exports the group without its contents, in a current read. */
+    Response readHead(String groupId, long cutEpoch) {
+        return executeRead(
+                groupId,
+                createExport(ExportGroup.newBuilder().setCutEpoch(cutEpoch).setOmitsContents(true)));
     }
 
     /** A resend appends an entry although it writes nothing. */
@@ -51,7 +56,7 @@ public record GroupClient(KopraClient client, Duration timeout, RateLimiter byte
     }
 
     void awaitBandwidth(int byteCount) {
-        byteLimiter.acquire(Math.max(1, byteCount));
+        byteLimiter.accept(byteCount);
     }
 
     Response executeRead(String groupId, ReadRequest.Builder read) {

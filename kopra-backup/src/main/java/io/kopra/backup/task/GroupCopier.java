@@ -11,7 +11,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.backup.repository.PackWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Copies groups into packs while writes go on: at the cut of {@code cutEpoch}, or at a current position if it is 0. */
+/** Copies groups through a client while writes go on: at the cut of {@code cutEpoch}, or at a current position if it is 0. */
 record GroupCopier(GroupClient client, long cutEpoch, PackWriter packs) {
     /** A pin is lost when its node restarts; the copy of the group then starts again. */
     private static final int MAX_ATTEMPTS = 3;
@@ -25,7 +25,7 @@ record GroupCopier(GroupClient client, long cutEpoch, PackWriter packs) {
             if (chunk.getFullSites() == 0) {
                 return null;
             }
-            GroupEntry.Builder entry = listed.toBuilder();
+            GroupEntry.Builder entry = listed.toBuilder().clearChunkList();
             if (chunk.getNextPageToken().isEmpty()) {
                 addChunk(entry, response, chunk);
                 return entry.build();

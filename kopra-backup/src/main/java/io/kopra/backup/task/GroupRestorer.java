@@ -14,6 +14,7 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.StoredGroup;
 import io.kopra.client.CommitOutcome;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +28,13 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
         GroupEntry entry = group.getEntry();
         Map<String, ByteString> receiverMarks = group.getReceiverMarksList().stream()
                 .collect(Collectors.toMap(DeliveryMark::getGroupId, DeliveryMark::getSequence));
-        int chunkCount = Math.max(1, entry.getChunksCount());
+        StoredGroup stored = new StoredGroup(repository, entry);
+        int chunkCount = Math.max(1, stored.getBatchCount());
         long position = 0;
         for (long index = 0; index < chunkCount; ) {
-            GroupChunk chunk = entry.getChunksCount() == 0
+            GroupChunk chunk = stored.getBatchCount() == 0
                     ? GroupChunk.newBuilder().setStoredState(ByteString.EMPTY).build()
-                    : repository.readChunk(entry.getChunks((int) index));
+                    : stored.readBatch((int) index);
             client.awaitBandwidth(chunk.getSerializedSize());
             if (index == 0) {
                 restorePlacement(entry.getGroupId(), chunk);

@@ -6,21 +6,25 @@ import io.kopra.api.RequestValidator;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
-import io.kopra.api.proto.ChunkExtent;
 import io.kopra.api.proto.CopyGroups;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.StoredGroup;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.KopraClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -36,11 +40,22 @@ public final class TaskExecutor {
 
     private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
     private final RateLimiter byteLimiter = RateLimiter.create(Double.POSITIVE_INFINITY);
-    private final int permitsPerCopy;
+    private final TaskHost host;
+
+    /** Platform threads, because the store keeps a buffer for each thread that reads it. */
+    private final ThreadPoolExecutor copyThreads;
 
     /** The size of a group is unknown before it is copied, so each copy may hold a few MiB. */
-    public TaskExecutor(int maxConcurrentCopies) {
-        permitsPerCopy = PERMIT_COUNT / maxConcurrentCopies;
+    public TaskExecutor(TaskHost host, int maxConcurrentCopies) {
+        this.host = host;
+        copyThreads = new ThreadPoolExecutor(
+                maxConcurrentCopies,
+                maxConcurrentCopies,
+                5,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("kopra-backup-", 0).daemon().factory());
+        copyThreads.allowCoreThreadTimeOut(true);
     }
 
     /** Blocks until {@code task} is done. Verifying needs no client, and releasing no repository. */
@@ -57,8 +72,8 @@ public final class TaskExecutor {
                     TaskExecutor::countPermits,
                     entry -> verifyGroup(repositorySource.get(), entry));
         }
-        GroupClient client =
-                new GroupClient(clientSource.get(), Duration.ofMillis(task.getRequestTimeoutMillis()), byteLimiter);
+        GroupClient client = new GroupClient(
+                clientSource.get(), Duration.ofMillis(task.getRequestTimeoutMillis()), this::awaitBandwidth);
         return switch (task.getKindCase()) {
             case COPY -> copyGroups(task.getCopy(), client, repositorySource.get());
             case RESTORE ->
@@ -68,21 +83,35 @@ public final class TaskExecutor {
                         new GroupRestorer(client, repositorySource.get(), task.getRestore())::restoreGroup);
             case RELEASE ->
                 processGroups(task.getRelease().getGroupsList(), _ -> 1, entry -> releaseGroup(client, entry));
-            case VERIFY, KIND_NOT_SET -> throw new IllegalArgumentException("The backup task has no kind");
+            case VERIFY, COPY_PARTITION, RELEASE_PARTITION, KIND_NOT_SET ->
+                throw new IllegalArgumentException("Unexpected backup task: kind=" + task.getKindCase());
         };
     }
 
+    private void awaitBandwidth(int byteCount) {
+        byteLimiter.acquire(Math.max(1, byteCount));
+        host.awaitBandwidth(byteCount);
+    }
+
     private BackupTaskResult copyGroups(CopyGroups copy, GroupClient client, Repository repository) {
-        GroupCopier copier = new GroupCopier(client, copy.getCutEpoch(), new PackWriter(repository));
-        BackupTaskResult result = processGroups(
-                copy.getGroupsList(),
-                _ -> permitsPerCopy,
-                listed -> BackupTaskResult.newBuilder()
-                        .addAllGroups(
-                                Stream.ofNullable(copier.copyGroup(listed)).toList())
-                        .build());
-        copier.packs().flushPack();
-        return result;
+        PackWriter packs = new PackWriter(repository);
+        ReplicaCopier replicaCopier = new ReplicaCopier(host, client, copy.getCutEpoch(), repository, packs);
+        GroupCopier clientCopier = new GroupCopier(client, copy.getCutEpoch(), packs);
+        BackupTaskResult result = processGroups(copy.getGroupsList(), _ -> 1, listed -> {
+            Response head = client.readHead(listed.getGroupId(), copy.getCutEpoch());
+            if (GroupClient.parseChunk(head).getFullSites() == 0) {
+                return BackupTaskResult.getDefaultInstance();
+            }
+            return ConcurrentTasks.callOnExecutor(copyThreads, () -> {
+                GroupEntry entry = replicaCopier.copyGroup(listed, head.getPosition());
+                return BackupTaskResult.newBuilder()
+                        .addAllGroups(Stream.ofNullable(entry == null ? clientCopier.copyGroup(listed) : entry)
+                                .toList())
+                        .build();
+            });
+        });
+        packs.flushPack();
+        return result.toBuilder().setWrittenBytes(packs.getWrittenBytes()).build();
     }
 
     /** Checks all that a restore relies on. */
@@ -91,9 +120,10 @@ public final class TaskExecutor {
         long rowCount = 0;
         try {
             validateGroupId(entry.getGroupId());
-            for (ChunkExtent extent : entry.getChunksList()) {
-                GroupChunk chunk = repository.readChunk(extent);
-                byteLimiter.acquire(Math.max(1, chunk.getSerializedSize()));
+            StoredGroup stored = new StoredGroup(repository, entry);
+            for (int index = 0; index < stored.getBatchCount(); index++) {
+                GroupChunk chunk = stored.readBatch(index);
+                awaitBandwidth(chunk.getSerializedSize());
                 RequestValidator.validateRestoreChunk(
                         GroupRestorer.createRequest(template, chunk, Map.of()).build());
                 rowCount += chunk.getRowsCount();

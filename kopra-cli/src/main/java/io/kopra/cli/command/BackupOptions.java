@@ -78,7 +78,7 @@ final class BackupOptions {
         }
         BackupTask.Builder template =
                 createTemplate(DEFAULT_NODE_MEGABYTES_PER_SECOND).setLocation(repository.parseLocation());
-        return new NodeTaskRunner(control, template.build(), terminal::printProgress);
+        return new NodeTaskRunner(control, template.build(), new NodeTaskRunner.NodeUsages(), terminal::printProgress);
     }
 
     private BackupTask.Builder createTemplate(int defaultMegabytesPerSecond) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.ParameterException;
@@ -56,7 +57,7 @@ public final class CommandRunner {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .registerConverter(Duration.class, CommandRunner::parseSeconds)
-                .parseArgs(arguments.toArray(String[]::new));
+                .parseArgs(expandHelpCommand(arguments).toArray(String[]::new));
         for (CommandLine level : parsed.asCommandLineList()) {
             if (level.isUsageHelpRequested()) {
                 String help = level.getUsageMessage(Ansi.OFF).stripTrailing();
@@ -75,6 +76,13 @@ public final class CommandRunner {
                 leaf,
                 "Expected one of the commands "
                         + String.join(", ", leaf.getSubcommands().keySet()));
+    }
+
+    /** {@code help COMMAND...} means {@code COMMAND... --help}. */
+    private static Stream<String> expandHelpCommand(List<String> arguments) {
+        return arguments.indexOf("help") == 0
+                ? Stream.concat(arguments.stream().skip(1), Stream.of("--help")).distinct()
+                : arguments.stream();
     }
 
     private static Duration parseSeconds(String text) {

@@ -9,11 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonObject;
+import com.google.protobuf.ByteString;
 import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RepositoryLocation;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Writes;
 import io.kopra.backup.BackupCreator;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.TaskRunner;
@@ -23,6 +29,7 @@ import io.kopra.backup.storage.ObjectStore;
 import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +117,50 @@ class BackupRepositoryTest {
 
         cluster.runOffline(0, "delete", repository, formatIdOption(second));
         assertThat(listFiles(root)).isEmpty();
+    }
+
+    @Test
+    void changedGroupSharesItsUnchangedChunksWithADeletedBase() {
+        Random random = new Random(1);
+        putRandomRows(random, IntStream.range(0, 2_000).map(index -> 2 * index));
+        JsonObject previous = cluster.runBackupCommand(0, "create", repository);
+        long fullBytes = previous.get("written_bytes").getAsLong();
+
+        for (int round = 0; round < 2; round++) {
+            putRandomRows(random, IntStream.of(2 * random.nextInt(2_000), 2 * random.nextInt(2_000) + 1));
+            long start = random.nextLong(3_000);
+            client.runTransaction(
+                            "mailbox",
+                            TIMEOUT,
+                            transaction -> transaction.deleteRange(KeyRanges.createRange(
+                                    Key.fromElements(start).bytes(),
+                                    Key.fromElements(start + 200).bytes())))
+                    .requireCommitted();
+            JsonObject next = cluster.runBackupCommand(0, "create", repository);
+            assertThat(next.get("written_bytes").getAsLong()).isBetween(1L, fullBytes / 10);
+            cluster.runOffline(0, "delete", repository, formatIdOption(previous));
+            previous = next;
+        }
+
+        cluster.runOffline(0, "verify", repository);
+        cluster.runBackupCommand(0, "restore", repository, "--group=mailbox", "--target-group=copy");
+        assertThat(readRows("copy").equals(readRows("mailbox"))).isTrue();
+    }
+
+    private void putRandomRows(Random random, IntStream indexes) {
+        Writes.Builder writes = Writes.newBuilder();
+        indexes.forEach(index -> {
+            byte[] value = new byte[6_000];
+            random.nextBytes(value);
+            writes.addMutations(
+                    Mutations.createPut(Key.fromElements((long) index).bytes(), ByteString.copyFrom(value)));
+        });
+        client.commitWrites("mailbox", writes.build(), TIMEOUT).requireCommitted();
+    }
+
+    private List<Row> readRows(String groupId) {
+        return client.runReadOnlyTransaction(
+                groupId, ReadMode.CURRENT, TIMEOUT, transaction -> transaction.scanRows(KeyRanges.ALL_KEYS, 10_000));
     }
 
     @Test

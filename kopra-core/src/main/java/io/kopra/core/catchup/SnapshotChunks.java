@@ -7,40 +7,75 @@ import com.google.protobuf.WireFormat;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.SnapshotChunk;
+import io.kopra.core.replica.RowView;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.wire.TransferChunk;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of a snapshot chunk's rows: a delete of the chunk's key range, then a put of each row in key order. */
-final class SnapshotChunks {
+public final class SnapshotChunks {
     private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
-    private static final int MUTATION_TAG = Effects.MUTATIONS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    static final int MUTATION_TAG = Effects.MUTATIONS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     private SnapshotChunks() {}
 
-    /** Returns {@code chunk} with the effects of {@code puts}, which lie between its start key and its next key. */
-    static SnapshotChunk.Builder encodeRows(SnapshotChunk.Builder chunk, Iterable<Mutation> puts) {
-        ByteString effects = Effects.newBuilder()
-                .addMutations(Mutation.newBuilder().setDeleteRange(getRange(chunk.getStartKey(), chunk.getNextKey())))
-                .addAllMutations(puts)
+    /** Encoded {@code Effects} that replace the rows up to {@code nextKey}, which is empty at the end of the group. */
+    public record Rows(ByteString effects, ByteString nextKey) {}
+
+    /** Reads the rows from {@code startKey} on, through the one that reaches {@code maxBytes}. Blocks. */
+    public static Rows readRows(RowView view, ByteString startKey, int maxBytes) {
+        PutEncoder puts = new PutEncoder(maxBytes);
+        view.visitUncachedRows(startKey, puts);
+        ByteString rangeDelete = Effects.newBuilder()
+                .addMutations(Mutation.newBuilder().setDeleteRange(getRange(startKey, puts.getNextKey())))
                 .build()
                 .toByteString();
-        return chunk.setEffects(effects).setChecksum(SnapshotSender.computeChecksum(effects));
+        return new Rows(rangeDelete.concat(puts.getEffects()), puts.getNextKey());
+    }
+
+    static SnapshotChunk.Builder encodeChunk(String groupId, SnapshotChunk.Builder chunk, Rows rows) {
+        ByteString frame = TransferChunk.encodeFrame(List.of(createRecord(groupId, rows.effects())));
+        return chunk.setRecords(frame)
+                .setChecksum(TransferChunk.computeChecksum(frame))
+                .setNextKey(rows.nextKey());
+    }
+
+    private static GroupRecord createRecord(String groupId, ByteString effects) {
+        return GroupRecord.newBuilder()
+                .setGroupId(groupId)
+                .addSnapshotEffects(effects)
+                .build();
     }
 
     /**
-     * Returns whether the effects are intact and replace exactly the chunk's key range. A wrong next key would end the
+     * Returns null unless the records are intact and replace exactly the chunk's key range. A wrong next key would end the
      * transfer early, and malformed effects in the WAL would stop the node at every start.
      */
-    static boolean isValid(SnapshotChunk chunk) {
-        KeyRange range = getRange(chunk.getStartKey(), chunk.getNextKey());
-        if (chunk.getChecksum() != SnapshotSender.computeChecksum(chunk.getEffects())
-                || KEY_ORDER.compare(range.getStart(), range.getEnd()) >= 0
+    static @Nullable TransferChunk decodeChunk(String groupId, SnapshotChunk chunk) {
+        if (chunk.getRecords().isEmpty() || chunk.getChecksum() != TransferChunk.computeChecksum(chunk.getRecords())) {
+            return null;
+        }
+        TransferChunk decoded = TransferChunk.decodeFrame(chunk.getRecords());
+        ByteString effects = decoded.records().stream()
+                .flatMap(record -> record.getSnapshotEffectsList().stream())
+                .findFirst()
+                .orElse(ByteString.EMPTY);
+        boolean isValid = decoded.records().equals(List.of(createRecord(groupId, effects)))
+                && replacesRange(effects, getRange(chunk.getStartKey(), chunk.getNextKey()));
+        return isValid ? decoded : null;
+    }
+
+    private static boolean replacesRange(ByteString effects, KeyRange range) {
+        if (KEY_ORDER.compare(range.getStart(), range.getEnd()) >= 0
                 || KEY_ORDER.compare(range.getEnd(), StoreKeys.GROUP_END) > 0) {
             return false;
         }
-        CodedInputStream input = chunk.getEffects().newCodedInput();
+        CodedInputStream input = effects.newCodedInput();
         input.enableAliasing(true);
         try {
             return readMutation(input).getDeleteRange().equals(range) && hasOrderedPuts(input, range);

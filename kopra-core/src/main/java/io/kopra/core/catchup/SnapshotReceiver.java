@@ -18,8 +18,10 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,8 @@ public final class SnapshotReceiver {
     private static final int MAX_LARGE_TRANSFERS = 8;
     private static final int MAX_BUFFERED_BYTES = 32 << 20;
 
+    private record ReceivedChunk(SnapshotChunk message, TransferChunk records) {}
+
     private static final class Transfer {
         final long id;
         /** The effects of the positions after {@link #position}. */
@@ -49,7 +53,7 @@ public final class SnapshotReceiver {
         long position;
         /** A chunk that is ahead of this replica's commit position. */
         @Nullable
-        SnapshotChunk waitingChunk;
+        ReceivedChunk waitingChunk;
 
         int failedSites;
         int sourceSite;
@@ -69,6 +73,7 @@ public final class SnapshotReceiver {
     private final ReplicaLog replicaLog;
     private final Learner learner;
     private final Retention retention;
+    private final BulkPacer pacer;
     private final ActiveGroups<Transfer> transfers = new ActiveGroups<>();
     private long lastTransferId;
     private int largeTransferCount;
@@ -80,7 +85,8 @@ public final class SnapshotReceiver {
             BatchWriter batches,
             ReplicaLog replicaLog,
             Learner learner,
-            Retention retention) {
+            Retention retention,
+            BulkPacer pacer) {
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.groupMessenger = groupMessenger;
@@ -88,6 +94,7 @@ public final class SnapshotReceiver {
         this.replicaLog = replicaLog;
         this.learner = learner;
         this.retention = retention;
+        this.pacer = pacer;
         lastTransferId = (long) localVoter.incarnation() << 40;
         replicaLog.addCommitListener(this::bufferEntry);
     }
@@ -164,20 +171,39 @@ public final class SnapshotReceiver {
     }
 
     public void handleChunk(Replica replica, int site, SnapshotChunk chunk) {
+        if (findWaitingTransfer(replica, chunk) != null) {
+            String groupId = replica.getGroupId();
+            runtime.environment()
+                    .workers()
+                    .submitJob(
+                            () -> Optional.ofNullable(SnapshotChunks.decodeChunk(groupId, chunk)),
+                            records -> handleDecodedChunk(replica, site, chunk, records.orElse(null)));
+        }
+    }
+
+    /** Returns the transfer whose next chunk is {@code chunk}. A replica stays cached while it has a transfer. */
+    private @Nullable Transfer findWaitingTransfer(Replica replica, SnapshotChunk chunk) {
         Transfer transfer = findTransfer(replica);
-        if (transfer == null
-                || transfer.id != chunk.getTransferId()
-                || !transfer.nextKey.equals(chunk.getStartKey())
-                || transfer.waitingChunk != null) {
+        boolean isWaiting = transfer != null
+                && transfer.id == chunk.getTransferId()
+                && transfer.nextKey.equals(chunk.getStartKey())
+                && transfer.waitingChunk == null;
+        return isWaiting ? transfer : null;
+    }
+
+    /** {@code records} is null if the chunk is a refusal, or is damaged. */
+    private void handleDecodedChunk(Replica replica, int site, SnapshotChunk chunk, @Nullable TransferChunk records) {
+        Transfer transfer = findWaitingTransfer(replica, chunk);
+        if (transfer == null) {
             return;
         }
-        if (chunk.getIsRefused() || !SnapshotChunks.isValid(chunk)) {
+        if (records == null) {
             if (site == transfer.sourceSite) {
                 transfer.failedSites |= SiteSets.of(site);
                 requestChunk(replica, transfer);
             }
         } else if (chunk.getPosition() >= transfer.position) {
-            transfer.waitingChunk = chunk;
+            transfer.waitingChunk = new ReceivedChunk(chunk, records);
             transfer.sourceSite = site;
             if (chunk.getPosition() > replica.getCommitPosition()) {
                 learner.fetchEntries(replica, site);
@@ -189,13 +215,13 @@ public final class SnapshotReceiver {
     /** Applies the waiting chunk once this replica has committed its position. */
     public void advanceTransfer(Replica replica) {
         Transfer transfer = findTransfer(replica);
-        SnapshotChunk chunk = transfer == null ? null : transfer.waitingChunk;
-        if (transfer == null || chunk == null || chunk.getPosition() > replica.getCommitPosition()) {
+        ReceivedChunk received = transfer == null ? null : transfer.waitingChunk;
+        if (transfer == null || received == null || received.message().getPosition() > replica.getCommitPosition()) {
             return;
         }
-        GroupRecord.Builder record = GroupRecord.newBuilder()
-                .addSnapshotEffects(chunk.getEffects())
-                .addAllSnapshotEffects(transfer.bufferedEffects);
+        SnapshotChunk chunk = received.message();
+        replicaLog.logTransfer(received.records(), _ -> replica);
+        GroupRecord.Builder record = GroupRecord.newBuilder().addAllSnapshotEffects(transfer.bufferedEffects);
         transfer.bufferedEffects.clear();
         transfer.bufferedBytes = 0;
         transfer.position = replica.getCommitPosition();
@@ -203,7 +229,12 @@ public final class SnapshotReceiver {
         transfer.nextKey = chunk.getNextKey();
         if (!transfer.nextKey.isEmpty()) {
             replicaLog.logRecord(replica, record);
-            requestChunk(replica, transfer);
+            transfer.requestNanos = runtime.getNowNanos();
+            pacer.acquireBytes(received.records().sizeBytes(), () -> {
+                if (transfer.equals(findTransfer(replica))) {
+                    requestChunk(replica, transfer);
+                }
+            });
             return;
         }
         removeTransfer(replica, transfer);

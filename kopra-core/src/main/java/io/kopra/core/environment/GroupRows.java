@@ -1,5 +1,6 @@
 package io.kopra.core.environment;
 
+import com.google.common.hash.PrimitiveSink;
 import java.nio.ByteBuffer;
 
 /**
@@ -24,6 +25,18 @@ public interface GroupRows extends AutoCloseable {
 
     /** Visits the keys from {@code start} up to, and excluding, {@code end}, in unsigned byte order or its reverse. */
     void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink);
+
+    /**
+     * Adds to {@code sink} what determines the rows from {@code start} up to, and excluding, {@code end}. A store may do that for less than
+     * the cost of a scan. While the store is open, equal output means equal rows. Equal rows may give different output.
+     */
+    default void describeVersion(byte[] start, byte[] end, PrimitiveSink sink) {
+        scanRows(start, end, false, (buffer, keyOffset, keyBytes, valueOffset, valueBytes) -> {
+            sink.putInt(keyBytes).putBytes(buffer.slice(keyOffset, keyBytes));
+            sink.putInt(valueBytes).putBytes(buffer.slice(valueOffset, valueBytes));
+            return true;
+        });
+    }
 
     @Override
     void close();

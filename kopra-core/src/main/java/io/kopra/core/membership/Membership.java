@@ -5,6 +5,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.catchup.BulkPacer;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
@@ -79,6 +80,7 @@ public final class Membership {
             ClusterClocks clocks,
             Host host,
             ChangeLog changeLog,
+            BulkPacer bulkPacer,
             RecoveredState recovered,
             long maxLeaseNanos) {
         this.runtime = runtime;
@@ -99,6 +101,7 @@ public final class Membership {
                 clocks,
                 this::sendMessage,
                 changeLog,
+                bulkPacer,
                 recovered.copiedJoinEpochs());
         fallbackAcceptor = new FallbackAcceptor(runtime, topology, batches, replicas, this::sendMessage, store);
         fallbackProposer =

@@ -10,6 +10,7 @@ import io.kopra.api.proto.ShardRange;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
+import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Lists the groups in the shards of this node, from their stored headers. */
-record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replicas) {
+record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replicas, HeaderCheckpoints checkpoints) {
     private static final int MAX_LISTED_GROUPS = 10_000;
 
     void listGroups(ListGroupsRequest request, Consumer<ListGroupsResponse> onPage) {
@@ -38,7 +39,9 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
         Runnable readPage = () -> runtime.queryStore(
                 snapshot -> readPage(snapshot, request), page -> onPage.accept(finishPage(request, page)));
         // A backup needs every page complete, also if this node has restarted or copied the shard since the first.
-        if (request.getPageToken().isEmpty() || request.hasShards()) {
+        if (request.getOmitsChangesSinceMap()) {
+            checkpoints.runOnceStored(readPage);
+        } else if (request.getPageToken().isEmpty() || request.hasShards()) {
             replicas.storeAllReplicas(readPage);
         } else {
             readPage.run();

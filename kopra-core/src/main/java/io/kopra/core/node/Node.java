@@ -39,6 +39,7 @@ import io.kopra.core.transaction.Evaluator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -309,6 +310,25 @@ public final class Node implements CallHandler {
     public void describeReplica(DescribeReplicaRequest request, Consumer<ReplicaStatus> onStatus) {
         RequestValidator.validateGroupId(request.getGroupId());
         getRunningNode().createInspector().describeReplica(request, onStatus);
+    }
+
+    /** Opens the local replica for a backup, if it has the cut and the rows at {@code minClientPosition} or later. */
+    public void openExport(
+            String groupId, long cutEpoch, long minClientPosition, Consumer<Optional<ReplicaExport>> onOpened) {
+        if (getState() == NodeState.RUNNING) {
+            getRunningNode().openExport(groupId, cutEpoch, minClientPosition, onOpened);
+        } else {
+            onOpened.accept(Optional.empty());
+        }
+    }
+
+    /** Runs {@code onGranted} when live traffic leaves capacity for {@code byteCount} bytes of a backup or restore. */
+    public void acquireBulkBytes(long byteCount, Runnable onGranted) {
+        if (running == null) {
+            onGranted.run();
+        } else {
+            running.getRoles().bulkPacer.acquireBytes(byteCount, onGranted);
+        }
     }
 
     /** Lists one page of the local groups. Throws {@link KopraException} if the node is not running. */

@@ -2,6 +2,7 @@ package io.kopra.core.node;
 
 import io.kopra.api.proto.Response;
 import io.kopra.core.catchup.BackgroundRepair;
+import io.kopra.core.catchup.BulkPacer;
 import io.kopra.core.catchup.CatchUpQueries;
 import io.kopra.core.catchup.LiveLatency;
 import io.kopra.core.catchup.LogPageApplier;
@@ -96,6 +97,7 @@ final class Roles {
     final WritePipeline writes;
     final BackgroundRepair backgroundRepair;
     final Scrubber scrubber;
+    final BulkPacer bulkPacer;
     final DeadLetterCounts deadLetters;
     final OutboxDispatcher outboxes;
 
@@ -226,9 +228,11 @@ final class Roles {
                 replicator,
                 elections,
                 retention);
+        bulkPacer =
+                new BulkPacer(runtime.timers(), runtime.environment().clock(), runtime.intervals(), batches::isBehind);
         snapshotSender = new SnapshotSender(groupMessenger, replicas);
-        snapshotReceiver =
-                new SnapshotReceiver(runtime, localVoter, groupMessenger, batches, replicaLog, learner, retention);
+        snapshotReceiver = new SnapshotReceiver(
+                runtime, localVoter, groupMessenger, batches, replicaLog, learner, retention, bulkPacer);
         overdueCheck = new OverdueCheck(runtime, replicas);
 
         recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
@@ -435,6 +439,7 @@ final class Roles {
         }
         forwarder.expireForwards();
         calls.expireCalls();
+        bulkPacer.updateRate(liveLatency::pollPressure);
         elections.retryElections();
         replicator.retryReplications();
         batchFollower.expireBatches();

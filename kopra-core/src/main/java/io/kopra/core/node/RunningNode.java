@@ -13,6 +13,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Network;
 import io.kopra.core.membership.Membership;
+import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
@@ -37,6 +38,7 @@ import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,7 @@ final class RunningNode implements Membership.Host {
     private final Roles roles;
     private final RollbackGuard rollbackGuard;
     private final Membership membership;
+    private final HeaderCheckpoints listingCheckpoints;
     private final NodeRecord nodeRecord;
     private final long runId;
 
@@ -108,6 +111,7 @@ final class RunningNode implements Membership.Host {
                 isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(),
                 evaluator);
         runId = nodeRecord.getRunsList().getLast().getRunId();
+        listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,
                 topology,
@@ -121,6 +125,7 @@ final class RunningNode implements Membership.Host {
                 clocks,
                 this,
                 roles.changeLog,
+                roles.bulkPacer,
                 recovered,
                 nodeRecord.getMaxLeaseNanos());
         rollbackGuard = new RollbackGuard(
@@ -152,7 +157,11 @@ final class RunningNode implements Membership.Host {
     }
 
     GroupListing createGroupListing() {
-        return new GroupListing(runtime, topology, replicas);
+        return new GroupListing(runtime, topology, replicas, listingCheckpoints);
+    }
+
+    void openExport(String groupId, long cutEpoch, long minClientPosition, Consumer<Optional<ReplicaExport>> onOpened) {
+        ReplicaExport.openExport(localVoter, replicas, groupId, cutEpoch, minClientPosition, onOpened);
     }
 
     private void runTick() {

@@ -43,6 +43,7 @@ public final class BatchWriter {
     private List<Runnable> syncActions = new ArrayList<>();
     private List<Runnable> writeActions = new ArrayList<>();
     private long metadataBytes;
+    private long expandedBytes;
     private long dueNanos = Long.MAX_VALUE;
 
     private long openSequence;
@@ -134,13 +135,23 @@ public final class BatchWriter {
         return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes();
     }
 
+    /** Returns whether bulk transfers must wait, so that the bytes in flight never make the storage {@link #isBacklogged}. */
+    public boolean isBehind() {
+        return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes() / 4;
+    }
+
+    /** Counts what the open batch's compressed records add on the heap and in a replay. */
+    void countExpandedBytes(long byteCount) {
+        expandedBytes += byteCount;
+    }
+
     /** Returns whether the open batch should be submitted before more is added to it. */
     public boolean isOpenBatchFull() {
         return getOpenBytes() >= TARGET_BATCH_BYTES;
     }
 
     private long getOpenBytes() {
-        return metadataBytes + groupRecords.getByteCount();
+        return metadataBytes + expandedBytes + groupRecords.getByteCount();
     }
 
     /** Returns where the caller must write one group record. */
@@ -243,6 +254,7 @@ public final class BatchWriter {
         syncActions = new ArrayList<>();
         writeActions = new ArrayList<>();
         metadataBytes = 0;
+        expandedBytes = 0;
         dueNanos = Long.MAX_VALUE;
 
         unwrittenBytes += batchBytes;

@@ -11,10 +11,12 @@ import io.kopra.core.proto.Mark;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.RecordCodec;
+import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Changes the durable state of replicas: applies each record, and appends it and its effects to the open batch. */
@@ -70,6 +72,18 @@ public final class ReplicaLog {
         replica.applyRecord(built, effector);
         RecordCodec.writeRecord(batches.startRecord(), built);
         finishRecord(replica, previousKinds);
+    }
+
+    /** Like {@link #logRecord} for each record of {@code chunk}. The WAL gets the compressed frame. */
+    public void logTransfer(TransferChunk chunk, Function<String, Replica> replicaFinder) {
+        RecordCodec.writeTransfer(batches.startRecord(), chunk.frame());
+        batches.countExpandedBytes(Math.max(0, chunk.sizeBytes() - chunk.frame().size()));
+        for (GroupRecord record : chunk.records()) {
+            Replica replica = replicaFinder.apply(record.getGroupId());
+            int previousKinds = replica.getWorkKinds();
+            replica.applyRecord(record, effector);
+            finishRecord(replica, previousKinds);
+        }
     }
 
     /** Like {@link #logRecord}, for a vote that replaces the log from {@code firstPosition} on. */

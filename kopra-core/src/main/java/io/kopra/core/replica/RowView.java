@@ -1,5 +1,6 @@
 package io.kopra.core.replica;
 
+import com.google.common.hash.PrimitiveSink;
 import com.google.protobuf.ByteString;
 import io.kopra.api.PageBuilder;
 import io.kopra.api.RowReader;
@@ -7,8 +8,10 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
+import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,7 @@ public final class RowView implements RowReader, AutoCloseable {
     private final StoreSnapshot snapshot;
     private final ByteString groupKey;
     private final RowOverlay overlay;
-    private final RowReader storedRows = new StoredRows((_, _) -> true);
+    private final RowReader storedRows = new StoredRows(ReadMode.BLOCKING, (_, _) -> true);
     private boolean isClosed;
 
     public RowView(StoreSnapshot snapshot, ByteString groupKey, RowOverlay overlay) {
@@ -42,7 +45,7 @@ public final class RowView implements RowReader, AutoCloseable {
 
     /** Shows each stored row to {@code monitor}. If that returns false, the page is wrong and must be discarded. */
     public QueryResult scanRows(Scan scan, StoreSnapshot.RowVisitor monitor) {
-        return overlay.readThrough(new StoredRows(monitor)).scanRows(scan);
+        return overlay.readThrough(new StoredRows(ReadMode.BLOCKING, monitor)).scanRows(scan);
     }
 
     /** Passes the rows from {@code startKey} on to {@code visitor} while it returns true. */
@@ -60,6 +63,51 @@ public final class RowView implements RowReader, AutoCloseable {
                 return;
             }
             nextKey = StoreKeys.createSuccessorKey(page.getRowsList().getLast().getKey());
+        }
+    }
+
+    /** Returns a reader whose scans evict nothing from the store's cache. */
+    public RowReader createUncachedReader() {
+        return new RowReader() {
+            @Override
+            public @Nullable ByteString getValue(ByteString key) {
+                return RowView.this.getValue(key);
+            }
+
+            @Override
+            public QueryResult scanRows(Scan scan) {
+                return overlay.readThrough(new StoredRows(ReadMode.UNCACHED, (_, _) -> true))
+                        .scanRows(scan);
+            }
+        };
+    }
+
+    /** Like {@link #visitRows}. Unless the group has unwritten effects, it reads in place and fills no cache. */
+    public void visitUncachedRows(ByteString startKey, GroupRows.RowSink sink) {
+        if (overlay.getEffectsCount() > 0) {
+            visitRows(
+                    startKey,
+                    row -> sink.acceptRow(
+                            ByteBuffer.wrap(row.getKey().concat(row.getValue()).toByteArray()),
+                            0,
+                            row.getKey().size(),
+                            row.getKey().size(),
+                            row.getValue().size()));
+            return;
+        }
+        try (GroupRows rows = snapshot.openGroup(groupKey.toByteArray(), ReadMode.UNCACHED)) {
+            rows.scanRows(startKey.toByteArray(), StoreKeys.GROUP_END.toByteArray(), false, sink);
+        }
+    }
+
+    /** Calls {@link GroupRows#describeVersion}, or returns false because the group has unwritten effects. */
+    public boolean tryDescribeVersion(KeyRange range, PrimitiveSink sink) {
+        if (overlay.getEffectsCount() > 0) {
+            return false;
+        }
+        try (GroupRows rows = snapshot.openGroup(groupKey.toByteArray(), ReadMode.BLOCKING)) {
+            rows.describeVersion(range.getStart().toByteArray(), range.getEnd().toByteArray(), sink);
+            return true;
         }
     }
 
@@ -85,7 +133,10 @@ public final class RowView implements RowReader, AutoCloseable {
     private final class StoredRows implements RowReader {
         private final StoreSnapshot.RowVisitor monitor;
 
-        StoredRows(StoreSnapshot.RowVisitor monitor) {
+        private final ReadMode mode;
+
+        StoredRows(ReadMode mode, StoreSnapshot.RowVisitor monitor) {
+            this.mode = mode;
             this.monitor = monitor;
         }
 
@@ -104,7 +155,7 @@ public final class RowView implements RowReader, AutoCloseable {
                     range.getStart(),
                     end,
                     scan.getIsReverse(),
-                    ReadMode.BLOCKING,
+                    mode,
                     (key, value) -> monitor.visitRow(key, value) && page.addRow(key, value));
             return page.build();
         }

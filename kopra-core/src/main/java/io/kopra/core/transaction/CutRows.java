@@ -35,9 +35,11 @@ final class CutRows {
     private final List<RowSpace> exportedSpaces;
     private final ByteString imagePrefix;
     private final ByteString progressPrefix;
+    private final boolean hasSavedRows;
 
     CutRows(GroupCut cut, RowReader currentRows) {
         this.currentRows = currentRows;
+        hasSavedRows = cut.getHasSavedRows();
         exportedSpaces = GroupExport.listExportedSpaces(cut.getState());
         ByteString epochPrefix = RowSpace.BEFORE_IMAGES.encodeKey(Counters.encodeCounter(cut.getEpoch()));
         imagePrefix = epochPrefix.concat(IMAGE_TAG);
@@ -80,7 +82,9 @@ final class CutRows {
         QueryResult current = scanRange(range);
         ByteString end = findPageEnd(current, range.getEnd());
         ByteString imageEnd = imagePrefix.concat(end);
-        QueryResult images = scanRange(KeyRanges.createRange(imagePrefix.concat(range.getStart()), imageEnd));
+        QueryResult images = hasSavedRows
+                ? scanRange(KeyRanges.createRange(imagePrefix.concat(range.getStart()), imageEnd))
+                : QueryResult.getDefaultInstance();
         if (images.getRowsCount() == 0) {
             return new Slice(current.getRowsList(), end);
         }
@@ -97,6 +101,19 @@ final class CutRows {
             }
         }
         return new Slice(List.copyOf(rows.headMap(end).values()), end);
+    }
+
+    boolean hasBeforeImages(KeyRange range) {
+        KeyRange images =
+                KeyRanges.createRange(imagePrefix.concat(range.getStart()), imagePrefix.concat(range.getEnd()));
+        return hasSavedRows
+                && currentRows
+                                .scanRows(Scan.newBuilder()
+                                        .setRange(images)
+                                        .setLimit(1)
+                                        .build())
+                                .getRowsCount()
+                        > 0;
     }
 
     /** Has every row of the requested range below {@code endKey}. */

@@ -1,6 +1,7 @@
 package io.kopra.core.transaction;
 
 import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
@@ -10,6 +11,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.RequestError;
@@ -22,23 +24,61 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxMessage;
 import io.kopra.core.proto.StoredDeadLetter;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Answers an {@code export_group} query with one chunk. A page token is the stored key at which the chunk starts. */
+/** Reads a group at its cut, in chunks. A page token is the stored key at which the chunk starts. */
 public final class GroupExport {
     /** Bounds the work of a query on a range in which most rows are newer than the cut. */
     private static final int MAX_SLICES_PER_CHUNK = 16;
 
+    /** These leave room for one more row within the limits of the commit that restores the chunk. */
+    private static final int MAX_CHUNK_BYTES = Limits.MAX_PAGE_BYTES;
+
+    private static final int MAX_CHUNK_ROWS = Limits.MAX_MUTATIONS / 4;
+
+    /** A small chunk has the first size, and on average the second more. journal/backup-repository.md has the trade-off. */
+    private static final int MIN_SMALL_CHUNK_BYTES = 16 << 10;
+
+    private static final int BYTES_PER_BOUNDARY = 64 << 10;
+
+    private final GroupChunk head;
     private final CutRows rows;
-    private final GroupChunk.Builder chunk;
+    private final List<RowSpace> spaces;
+
+    // The cursor: the rest of a slice, then the rows from sliceEnd on, in the space at spaceIndex and the later ones.
+    private final ArrayDeque<Row> slice = new ArrayDeque<>();
+    private ByteString sliceEnd = ByteString.EMPTY;
+    private int spaceIndex;
+
+    private GroupChunk.Builder chunk = GroupChunk.newBuilder();
     private long byteCount;
     private int receiverCount;
 
-    private GroupExport(CutRows rows, GroupChunk.Builder chunk) {
-        this.rows = rows;
-        this.chunk = chunk;
+    /** A group with no entry in {@code cutEpoch} is still at its cut. Epoch 0 reads the current rows. */
+    public GroupExport(long cutEpoch, GroupState currentState, RowReader currentRows) {
+        GroupChunk.Builder fields = GroupChunk.newBuilder();
+        GroupCut cut = currentState.getCut();
+        if (cutEpoch != 0 && cutEpoch == cut.getEpoch()) {
+            fields.setCutPosition(cut.getPosition());
+        } else {
+            cut = GroupCut.newBuilder()
+                    .setState(currentState.toBuilder().clearCut())
+                    .build();
+        }
+        GroupState state = cut.getState();
+        head = fields.setStoredState(state.toByteString())
+                .setIsDeleted(state.getIsDeleted())
+                .setHomeSite(state.getPlacement().getHomeSite())
+                .setFullSites(state.getPlacement().getFullSites())
+                .setHasOutboxMessages(state.getOutboxMessageCount() > 0)
+                .setUsesQueues(state.getUsesQueues() || state.getOutboxMessageCount() > 0)
+                .build();
+        rows = new CutRows(cut, currentRows);
+        boolean isCreatedAfterCut = head.hasCutPosition() && head.getCutPosition() == 0;
+        spaces = isCreatedAfterCut ? List.of() : listExportedSpaces(state);
     }
 
     /**
@@ -70,65 +110,111 @@ public final class GroupExport {
                 RowSpace.getUserSpace(state));
     }
 
-    /** A group with no entry in the query's epoch is still at its cut. */
+    /** Answers an {@code export_group} query. */
     static GroupChunk exportChunk(ExportGroup query, GroupState currentState, RowReader currentRows) {
-        GroupChunk.Builder chunk = GroupChunk.newBuilder();
-        GroupCut cut = currentState.getCut();
-        if (query.getCutEpoch() != 0 && query.getCutEpoch() == cut.getEpoch()) {
-            chunk.setCutPosition(cut.getPosition());
-        } else {
-            cut = GroupCut.newBuilder()
-                    .setState(currentState.toBuilder().clearCut())
-                    .build();
-        }
-        GroupState state = cut.getState();
-        chunk.setStoredState(state.toByteString())
-                .setIsDeleted(state.getIsDeleted())
-                .setHomeSite(state.getPlacement().getHomeSite())
-                .setFullSites(state.getPlacement().getFullSites())
-                .setHasOutboxMessages(state.getOutboxMessageCount() > 0)
-                .setUsesQueues(state.getUsesQueues() || state.getOutboxMessageCount() > 0);
-        boolean isCreatedAfterCut = chunk.hasCutPosition() && chunk.getCutPosition() == 0;
-        if (!query.getOmitsContents() && !isCreatedAfterCut) {
-            new GroupExport(new CutRows(cut, currentRows), chunk)
-                    .addRows(listExportedSpaces(state), query.getPageToken());
-        }
-        return chunk.build();
+        GroupExport export = new GroupExport(query.getCutEpoch(), currentState, currentRows);
+        return query.getOmitsContents()
+                ? export.head
+                : export.readChunk(query.getPageToken(), _ -> false)
+                        .mergeFrom(export.head)
+                        .build();
     }
 
-    private void addRows(List<RowSpace> spaces, ByteString pageToken) {
-        ByteString startKey = pageToken.isEmpty() ? spaces.getFirst().encodeKey(ByteString.EMPTY) : pageToken;
-        int spaceIndex = Iterables.indexOf(spaces, space -> pageToken.isEmpty() || space.containsKey(pageToken));
+    /** Returns a chunk with only the fields that describe the whole group. */
+    public GroupChunk getHead() {
+        return head;
+    }
+
+    /** Returns a chunk without the head. A hash of the keys chooses its end, so a change leaves most other chunks as they were. */
+    public GroupChunk readSmallChunk(ByteString pageToken) {
+        return readChunk(pageToken, row -> byteCount >= MIN_SMALL_CHUNK_BYTES && isBoundary(row))
+                .build();
+    }
+
+    private static boolean isBoundary(Row row) {
+        long hash = Hashing.farmHashFingerprint64()
+                .hashBytes(row.getKey().toByteArray())
+                .asLong();
+        return Math.floorMod(hash, BYTES_PER_BOUNDARY)
+                < row.getKey().size() + row.getValue().size();
+    }
+
+    /**
+     * Returns whether the chunk between two tokens consists of just the current rows of some ranges, all of which pass
+     * {@code test}. {@code nextPageToken} may be from an export of other rows.
+     */
+    public boolean testSourceRanges(ByteString pageToken, ByteString nextPageToken, Predicate<KeyRange> test) {
+        int firstIndex = findSpace(pageToken);
+        int lastIndex = nextPageToken.isEmpty() ? spaces.size() - 1 : findSpace(nextPageToken);
+        for (int index = firstIndex; index <= lastIndex; index++) {
+            KeyRange.Builder range = spaces.get(index).encodeRange(KeyRanges.ALL_KEYS).toBuilder();
+            if (spaces.get(index).containsKey(pageToken)) {
+                range.setStart(pageToken);
+            }
+            if (spaces.get(index).containsKey(nextPageToken)) {
+                range.setEnd(nextPageToken);
+            }
+            // An exported message also depends on the rows of its deliveries.
+            if (spaces.get(index) == RowSpace.OUTBOX_MESSAGES
+                    || rows.hasBeforeImages(range.build())
+                    || !test.test(range.build())) {
+                return false;
+            }
+        }
+        return firstIndex <= lastIndex;
+    }
+
+    private int findSpace(ByteString pageToken) {
+        return pageToken.isEmpty() ? 0 : Iterables.indexOf(spaces, space -> space.containsKey(pageToken));
+    }
+
+    private GroupChunk.Builder readChunk(ByteString pageToken, Predicate<Row> startsNextChunk) {
+        seekToken(pageToken);
+        chunk = GroupChunk.newBuilder();
+        byteCount = 0;
+        receiverCount = 0;
+        for (int sliceCount = 0; spaceIndex < spaces.size(); ) {
+            RowSpace space = spaces.get(spaceIndex);
+            for (; !slice.isEmpty(); addRow(space, slice.remove())) {
+                if (isFull() || startsNextChunk.test(slice.element())) {
+                    return chunk.setNextPageToken(slice.element().getKey());
+                }
+            }
+            KeyRange range = space.encodeRange(KeyRanges.ALL_KEYS);
+            ByteString startKey = sliceEnd.isEmpty() ? range.getStart() : sliceEnd;
+            if (startKey.equals(range.getEnd())) {
+                spaceIndex++;
+                sliceEnd = ByteString.EMPTY;
+            } else if (sliceCount++ == MAX_SLICES_PER_CHUNK) {
+                return chunk.setNextPageToken(startKey);
+            } else {
+                CutRows.Slice next = rows.readSlice(KeyRanges.createRange(startKey, range.getEnd()));
+                slice.addAll(next.rows());
+                sliceEnd = next.endKey();
+            }
+        }
+        return chunk;
+    }
+
+    /** Keeps the rest of the slice if the token is within it. */
+    private void seekToken(ByteString pageToken) {
+        while (!slice.isEmpty() && !slice.element().getKey().equals(pageToken)) {
+            slice.remove();
+        }
+        if (slice.isEmpty()) {
+            sliceEnd = pageToken;
+            spaceIndex = findSpace(pageToken);
+        }
         if (spaceIndex < 0) {
             throw new KopraException(
                     ErrorCode.STALE_POSITION, "page_token is not from an export of the group's current rows");
         }
-        for (int sliceCount = 0; sliceCount < MAX_SLICES_PER_CHUNK && !isFull(); sliceCount++) {
-            RowSpace space = spaces.get(spaceIndex);
-            ByteString spaceEnd = space.encodeRange(KeyRanges.ALL_KEYS).getEnd();
-            CutRows.Slice slice = rows.readSlice(KeyRanges.createRange(startKey, spaceEnd));
-            for (Row row : slice.rows()) {
-                if (receiverCount >= Limits.MAX_MESSAGES) {
-                    chunk.setNextPageToken(row.getKey());
-                    return;
-                }
-                addRow(space, row);
-            }
-            startKey = slice.endKey();
-            if (startKey.equals(spaceEnd)) {
-                if (++spaceIndex == spaces.size()) {
-                    return;
-                }
-                startKey = spaces.get(spaceIndex).encodeKey(ByteString.EMPTY);
-            }
-        }
-        chunk.setNextPageToken(startKey);
     }
 
-    /** Leaves room for one more slice within the limits of the commit that restores the chunk. */
     private boolean isFull() {
-        return byteCount >= Limits.MAX_PAGE_BYTES / 2
-                || chunk.getRowsCount() + chunk.getTransactionRowsCount() >= Limits.MAX_MUTATIONS / 2;
+        return byteCount >= MAX_CHUNK_BYTES
+                || chunk.getRowsCount() + chunk.getTransactionRowsCount() >= MAX_CHUNK_ROWS
+                || receiverCount >= Limits.MAX_MESSAGES;
     }
 
     private void addRow(RowSpace space, Row row) {

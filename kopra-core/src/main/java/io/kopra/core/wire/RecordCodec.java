@@ -1,5 +1,7 @@
 package io.kopra.core.wire;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
@@ -14,6 +16,8 @@ public final class RecordCodec {
     private static final int GENERAL = 0;
     private static final int ACCEPT = 1;
     private static final int PROGRESS = 2;
+
+    private static final int TRANSFER = 3;
 
     private RecordCodec() {}
 
@@ -36,17 +40,28 @@ public final class RecordCodec {
         output.writeInt(PROGRESS).writeString(groupId).writeLong(commitPosition).writeLong(stablePosition);
     }
 
+    /** Writes the records of a {@link TransferChunk}. */
+    public static void writeTransfer(FieldWriter output, ByteString frame) {
+        output.writeInt(TRANSFER).writeMessage(BytesValue.of(frame));
+    }
+
     /** Returns the group records of a batch in either data format, in order. */
     public static List<GroupRecord> readRecords(WalBatch batch) {
         List<GroupRecord> records = new ArrayList<>(batch.getFormat1RecordsList());
         for (FieldReader input = new FieldReader(batch.getEncodedRecords()); input.hasNext(); ) {
-            records.add(readRecord(input));
+            int kind = input.readInt();
+            if (kind == TRANSFER) {
+                records.addAll(TransferChunk.decodeFrame(
+                                input.readMessage(BytesValue.parser()).getValue())
+                        .records());
+            } else {
+                records.add(readRecord(kind, input));
+            }
         }
         return records;
     }
 
-    private static GroupRecord readRecord(FieldReader input) {
-        int kind = input.readInt();
+    private static GroupRecord readRecord(int kind, FieldReader input) {
         return switch (kind) {
             case GENERAL -> input.readMessage(GroupRecord.parser());
             case ACCEPT ->

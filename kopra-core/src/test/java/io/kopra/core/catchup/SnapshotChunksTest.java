@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.sun.management.ThreadMXBean;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.wire.TransferChunk;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 /** Fuzzes the decoder of snapshot chunks. */
 @Timeout(60)
 class SnapshotChunksTest {
+    private static final String GROUP_ID = "group";
     private static final int SEED_COUNT = 20_000;
     private static final int MAX_ALLOCATED_BYTES = 256 << 10;
 
@@ -34,7 +37,9 @@ class SnapshotChunksTest {
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             SnapshotChunk original = createChunk(random);
-            assertThat(SnapshotChunks.isValid(original)).as("seed=%d", seed).isTrue();
+            assertThat(SnapshotChunks.decodeChunk(GROUP_ID, original))
+                    .as("seed=%d", seed)
+                    .isNotNull();
             SnapshotChunk decoded = decodeWithinMemoryLimit(corruptBytes(original.toByteString(), random), seed);
             if (decoded == null) {
                 refusalCount++;
@@ -51,10 +56,14 @@ class SnapshotChunksTest {
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             SnapshotChunk original = createChunk(random);
-            ByteString effects = corruptBytes(original.getEffects(), random);
-            SnapshotChunk forged = original.toBuilder()
-                    .setEffects(effects)
-                    .setChecksum(SnapshotSender.computeChecksum(effects))
+            ByteString effects = corruptBytes(
+                    TransferChunk.decodeFrame(original.getRecords())
+                            .records()
+                            .getFirst()
+                            .getSnapshotEffects(0),
+                    random);
+            SnapshotChunk forged = SnapshotChunks.encodeChunk(
+                            GROUP_ID, original.toBuilder(), new SnapshotChunks.Rows(effects, original.getNextKey()))
                     .build();
             if (decodeWithinMemoryLimit(forged.toByteString(), seed) == null) {
                 refusalCount++;
@@ -90,7 +99,7 @@ class SnapshotChunksTest {
     private static @Nullable SnapshotChunk decodeChunk(ByteString bytes) {
         try {
             SnapshotChunk chunk = SnapshotChunk.parseFrom(bytes);
-            return SnapshotChunks.isValid(chunk) ? chunk : null;
+            return SnapshotChunks.decodeChunk(GROUP_ID, chunk) == null ? null : chunk;
         } catch (InvalidProtocolBufferException _) {
             return null;
         }
@@ -107,7 +116,14 @@ class SnapshotChunksTest {
         List<Mutation> puts = IntStream.range(firstIndex, endIndex)
                 .mapToObj(index -> Mutations.createPut(createKey(index), createBytes(random.nextInt(20), random)))
                 .toList();
-        return SnapshotChunks.encodeRows(chunk, puts).build();
+        ByteString endKey = chunk.getNextKey().isEmpty() ? StoreKeys.GROUP_END : chunk.getNextKey();
+        Effects effects = Effects.newBuilder()
+                .addMutations(Mutations.createDeleteRange(KeyRanges.createRange(chunk.getStartKey(), endKey)))
+                .addAllMutations(puts)
+                .build();
+        return SnapshotChunks.encodeChunk(
+                        GROUP_ID, chunk, new SnapshotChunks.Rows(effects.toByteString(), chunk.getNextKey()))
+                .build();
     }
 
     /** Replaces up to three ranges, each with nothing, random bytes, or a varint that announces 2 GiB. */
@@ -124,7 +140,7 @@ class SnapshotChunksTest {
     }
 
     private static List<ByteString> listRowFields(SnapshotChunk chunk) {
-        return List.of(chunk.getStartKey(), chunk.getNextKey(), chunk.getEffects());
+        return List.of(chunk.getStartKey(), chunk.getNextKey(), chunk.getRecords());
     }
 
     private static int compareKeys(ByteString left, ByteString right) {

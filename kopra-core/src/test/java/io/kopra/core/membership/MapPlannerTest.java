@@ -63,6 +63,19 @@ class MapPlannerTest {
     }
 
     @Test
+    void growthFromFiveToSixNodesPerSiteMovesAtMostTwiceTheNewShare() {
+        shardMap = createMap(5, 5, 4096);
+
+        IntStream.range(0, 5).forEach(site -> addNode("new" + site, site));
+        settleMap();
+
+        assertEvenLoad();
+
+        assertThat(joinCount).isLessThanOrEqualTo(2 * 5 * 4096 / 6);
+        assertThat(countMaxPeers()).isLessThanOrEqualTo(16);
+    }
+
+    @Test
     void randomChangesKeepTheLoadEvenAndThePeersFew() {
         SplittableRandom random = new SplittableRandom(1);
         shardMap = createMap(5, 12, 1024);

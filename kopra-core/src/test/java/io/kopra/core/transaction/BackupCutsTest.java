@@ -9,6 +9,7 @@ import static io.kopra.core.transaction.TestCalls.createSend;
 import static io.kopra.core.transaction.TestCalls.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
@@ -46,7 +47,8 @@ class BackupCutsTest {
             setCutEpoch(epoch);
             for (int count = 0; count < 20; count++) {
                 group.submitCall(drawCall());
-                assertThat(exportGroup(epoch).equals(expected))
+                assertThat(exportGroup(epoch).equals(expected)
+                                && exportSmallChunks(epoch).equals(expected))
                         .as("epoch %d, write %d", epoch, count)
                         .isTrue();
             }
@@ -77,6 +79,22 @@ class BackupCutsTest {
         assertThat(exportGroup(7).equals(expected)).isTrue();
         assertThat(group.log.stream().mapToInt(Effects::getSerializedSize).max().orElseThrow())
                 .isLessThan(BackupCuts.MAX_SAVED_BYTES_PER_ENTRY + Limits.MAX_VALUE_BYTES);
+    }
+
+    @Test
+    void rangeWithBeforeImagesIsNotDescribedByItsCurrentRows() {
+        List.of("a", "b", "c").forEach(key -> group.submitCall(createCall(createPut(key, LARGE_VALUE))));
+        setCutEpoch(7);
+        group.submitCall(createCall(createPut("b", "changed")));
+        GroupExport export = new GroupExport(7, group.state, group);
+        ByteString secondKey = RowSpace.USER.encodeKey(encodeText("b"));
+        ByteString thirdKey = RowSpace.USER.encodeKey(encodeText("c"));
+
+        assertThat(export.testSourceRanges(secondKey, thirdKey, _ -> true)).isFalse();
+        assertThat(export.testSourceRanges(thirdKey, ByteString.EMPTY, _ -> true))
+                .isTrue();
+        assertThat(export.testSourceRanges(thirdKey, RowSpace.USER_ALTERNATE.encodeKey(thirdKey), _ -> true))
+                .isFalse();
     }
 
     @Test
@@ -162,6 +180,16 @@ class BackupCutsTest {
                 group.state,
                 group.getPosition(),
                 BackupState.newBuilder().setCutEpoch(epoch).build());
+    }
+
+    private GroupChunk exportSmallChunks(long cutEpoch) {
+        GroupExport export = new GroupExport(cutEpoch, group.state, group);
+        GroupChunk.Builder merged = export.getHead().toBuilder();
+        do {
+            GroupChunk chunk = export.readSmallChunk(merged.getNextPageToken());
+            merged.clearNextPageToken().mergeFrom(chunk);
+        } while (!merged.getNextPageToken().isEmpty());
+        return merged.clearCutPosition().build();
     }
 
     private GroupChunk exportGroup(long cutEpoch) {

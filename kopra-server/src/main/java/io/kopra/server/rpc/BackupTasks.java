@@ -9,29 +9,42 @@ import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.ClusterControl;
+import io.kopra.backup.NodeTaskRunner;
+import io.kopra.backup.PartitionExecutor;
+import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ObjectStore;
 import io.kopra.backup.task.SharedResources;
 import io.kopra.backup.task.TaskExecutor;
+import io.kopra.backup.task.TaskHost;
+import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.server.config.NodeConfig.NetworkConfig;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Runs an operator's backup tasks. Each is a client of this node, so it is admitted and throttled like any other. */
+/** Runs an operator's backup tasks. They read rows from the store, and do all else as a client of this node. */
 public final class BackupTasks {
-    private static final int MAX_CONCURRENT_TASKS = 8;
+    /** The command and each peer send a few at a time. They share the limits of one {@link TaskExecutor}. */
+    private static final int MAX_CONCURRENT_TASKS = 128;
 
-    /** Most reads are local, so few hide their latency. */
+    /** Enough to hide the latency of the disk and the repository. */
     private static final int MAX_CONCURRENT_COPIES = 8;
+
+    /** What the partition tasks of one backup share. */
+    private record Dispatcher(AdminClient admin, NodeTaskRunner.NodeUsages nodes) {}
 
     private static final Executor IDLE_EXECUTOR =
             CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS, Thread::startVirtualThread);
@@ -40,13 +53,16 @@ public final class BackupTasks {
             new SharedResources<>(KopraClient::new, KopraClient::close, IDLE_EXECUTOR);
     private final SharedResources<RepositoryLocation, Repository> repositories = new SharedResources<>(
             location -> new Repository(ObjectStore.openStore(location)), Repository::close, IDLE_EXECUTOR);
+    private final SharedResources<String, Dispatcher> dispatchersByBackupId = new SharedResources<>(
+            _ -> openDispatcher(), dispatcher -> dispatcher.admin().close(), IDLE_EXECUTOR);
     private final NetworkConfig network;
     private final Supplier<ShardMap> shardMapReader;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_TASKS);
-    private final Supplier<TaskExecutor> executor = Suppliers.memoize(() -> new TaskExecutor(MAX_CONCURRENT_COPIES));
+    private final Supplier<TaskExecutor> executor;
 
     /** {@code shardMapReader} may be called on any thread. */
-    public BackupTasks(NetworkConfig network, Supplier<ShardMap> shardMapReader) {
+    public BackupTasks(NetworkConfig network, Supplier<ShardMap> shardMapReader, TaskHost host) {
+        executor = Suppliers.memoize(() -> new TaskExecutor(host, MAX_CONCURRENT_COPIES));
         this.network = network;
         this.shardMapReader = shardMapReader;
     }
@@ -77,13 +93,31 @@ public final class BackupTasks {
 
     private BackupTaskResult executeTask(BackupTask task) {
         return repositories.callWithResource(task.getLocation(), repository -> {
-            if (!task.hasRelease()) {
+            if (!task.hasRelease() && !task.hasReleasePartition()) {
                 // Fails if this node's directory is not the one that the command sees.
                 repository.readStartedManifest(task.getBackupId());
+            }
+            if (PartitionExecutor.isPartitionTask(task)) {
+                return dispatchersByBackupId.callWithResource(
+                        task.getBackupId(), dispatcher -> executePartitionTask(task, repository, dispatcher));
             }
             return clients.callWithResource(
                     createClientConfig(), client -> executor.get().executeTask(task, () -> repository, () -> client));
         });
+    }
+
+    private Dispatcher openDispatcher() {
+        return new Dispatcher(new AdminClient(createClientConfig()), new NodeTaskRunner.NodeUsages());
+    }
+
+    private BackupTaskResult executePartitionTask(BackupTask task, Repository repository, Dispatcher dispatcher) {
+        ClusterControl control = new ClusterControl(
+                dispatcher.admin(), shardMapReader.get(), Duration.ofMillis(task.getRequestTimeoutMillis()));
+        Queue<String> notices = new ConcurrentLinkedQueue<>();
+        TaskRunner runner =
+                new NodeTaskRunner(control, task.toBuilder().clearKind().build(), dispatcher.nodes(), notices::add);
+        BackupTaskResult result = new PartitionExecutor(control, runner).executeTask(task, () -> repository);
+        return result.toBuilder().addAllNotices(notices).build();
     }
 
     private ClientConfig createClientConfig() {

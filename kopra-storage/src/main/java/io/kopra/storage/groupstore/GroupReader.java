@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.hash.PrimitiveSink;
 import io.kopra.core.environment.CacheMissException;
 import io.kopra.core.environment.GroupRows;
 import java.util.List;
@@ -68,6 +69,11 @@ final class GroupReader implements GroupRows {
             }
             snapshot.addSkippedKeys(cursor);
         }
+    }
+
+    @Override
+    public void describeVersion(byte[] start, byte[] end, PrimitiveSink sink) {
+        new RangeVersion(reader, new KeyRange(start, end), sink).describeRows(layers, getRoot());
     }
 
     private GroupRoot getRoot() {

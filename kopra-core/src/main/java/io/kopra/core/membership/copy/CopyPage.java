@@ -107,7 +107,7 @@ final class CopyPage {
     private boolean isReleased;
 
     /**
-     * @param listings nearest source first
+     * @param listings preferred source first
      * @param earlierStablePositions for each group whose rows this page may give up. Sources list at different
      *     times, so only a position that was stable before all of these listings shows that a group's rows are lost.
      */
@@ -193,9 +193,8 @@ final class CopyPage {
         }
     }
 
-    void applyRecord(GroupRecord record) {
-        Group group = Objects.requireNonNull(groups.get(record.getGroupId()));
-        replicaLog.logRecord(group.getReplica(), record.toBuilder());
+    Replica getReplica(String groupId) {
+        return Objects.requireNonNull(groups.get(groupId)).getReplica();
     }
 
     /** Returns the next groups to pull, all from one source, or null if no source has anything that is missing here. */

@@ -31,12 +31,12 @@ import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a shard to the members that join or resync it. It answers only once its adoption of the shard's epoch is durable,
@@ -53,9 +53,12 @@ public final class CopySource {
         final long streamId;
         final CopyStream records;
 
-        /** Sent again if the receiver repeats its request. Null while the next one is being read. */
-        @Nullable
-        CopyChunk lastChunk;
+        /** Sent again if the receiver repeats its request. */
+        final ArrayDeque<CopyChunk> unacknowledgedChunks = new ArrayDeque<>();
+
+        int nextIndex;
+        int windowEndIndex;
+        boolean isReading;
 
         long lastRequestNanos;
 
@@ -181,25 +184,28 @@ public final class CopySource {
     private void pullGroups(StreamKey key, CopyRequest request) {
         PullGroups pull = request.getPullGroups();
         OpenStream stream = streams.get(key);
-        if (stream != null && stream.requestId < request.getRequestId() && stream.lastChunk != null) {
+        if (stream != null && stream.requestId < request.getRequestId() && !stream.isReading) {
             streams.remove(key);
             stream.records.close();
             stream = null;
         }
-        if (stream == null) {
-            if (pull.getChunkIndex() == 0 && streams.size() < MAX_STREAMS) {
-                stream = new OpenStream(request.getRequestId(), ++lastStreamId, openStream(key.shard(), pull));
-                streams.put(key, stream);
-                readChunk(key, stream, request);
-            }
-        } else if (stream.requestId == request.getRequestId() && stream.lastChunk != null) {
-            if (pull.getChunkIndex() == stream.lastChunk.getChunkIndex()) {
-                sendReply(key.memberId(), createReply(request).setChunk(stream.lastChunk));
-            } else if (pull.getChunkIndex() == stream.lastChunk.getChunkIndex() + 1
-                    && pull.getStreamId() == stream.streamId) {
-                readChunk(key, stream, request);
-            }
+        if (stream == null && pull.getChunkIndex() == 0 && streams.size() < MAX_STREAMS) {
+            stream = new OpenStream(request.getRequestId(), ++lastStreamId, openStream(key.shard(), pull));
+            streams.put(key, stream);
         }
+        if (stream == null
+                || stream.requestId != request.getRequestId()
+                || (pull.getChunkIndex() > 0 && pull.getStreamId() != stream.streamId)) {
+            return;
+        }
+        stream.lastRequestNanos = runtime.getNowNanos();
+        stream.unacknowledgedChunks.removeIf(chunk -> chunk.getChunkIndex() < pull.getChunkIndex());
+        if (pull.getIsRetry()) {
+            stream.unacknowledgedChunks.forEach(
+                    chunk -> sendReply(key.memberId(), createReply(request).setChunk(chunk)));
+        }
+        stream.windowEndIndex = Math.max(stream.windowEndIndex, pull.getChunkIndex() + pull.getWindow());
+        readChunk(key, stream, request);
     }
 
     /** A group that is not cached has its latest state in the store, so the stream reads it without caching it. */
@@ -222,19 +228,27 @@ public final class CopySource {
     }
 
     private void readChunk(StreamKey key, OpenStream stream, CopyRequest request) {
-        PullGroups pull = request.getPullGroups();
-        stream.lastChunk = null;
-        runtime.environment().workers().submitJob(() -> stream.records.readChunk(pull.getMaxBytes()), chunk -> {
-            stream.lastChunk = chunk.setStreamId(stream.streamId)
-                    .setChunkIndex(pull.getChunkIndex())
-                    .build();
-            stream.lastRequestNanos = runtime.getNowNanos();
-            sendReply(key.memberId(), createReply(request).setChunk(stream.lastChunk));
-            if (chunk.getIsLast()) {
-                streams.remove(key);
-                stream.records.close();
-            }
-        });
+        if (stream.isReading || stream.nextIndex >= stream.windowEndIndex) {
+            return;
+        }
+        stream.isReading = true;
+        runtime.environment()
+                .workers()
+                .submitJob(
+                        () -> stream.records.readChunk(request.getPullGroups().getMaxBytes()), records -> {
+                            CopyChunk chunk = records.setStreamId(stream.streamId)
+                                    .setChunkIndex(stream.nextIndex++)
+                                    .build();
+                            stream.isReading = false;
+                            stream.unacknowledgedChunks.add(chunk);
+                            sendReply(key.memberId(), createReply(request).setChunk(chunk));
+                            if (chunk.getIsLast()) {
+                                streams.remove(key);
+                                stream.records.close();
+                            } else {
+                                readChunk(key, stream, request);
+                            }
+                        });
     }
 
     /** Closes the streams whose receiver has stopped asking. Called once per tick. */
@@ -242,7 +256,7 @@ public final class CopySource {
         long cutoffNanos = runtime.getNowNanos()
                 - STREAM_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
         streams.values().removeIf(stream -> {
-            boolean isExpired = stream.lastChunk != null && stream.lastRequestNanos < cutoffNanos;
+            boolean isExpired = !stream.isReading && stream.lastRequestNanos < cutoffNanos;
             if (isExpired) {
                 stream.records.close();
             }

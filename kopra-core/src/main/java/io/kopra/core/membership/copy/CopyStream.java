@@ -1,11 +1,10 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.catchup.SnapshotSender;
+import io.kopra.core.catchup.SnapshotChunks;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.proto.AcceptedEntries;
-import io.kopra.core.proto.CopiedRecords;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
@@ -13,9 +12,10 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.Skip;
-import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaImage;
+import io.kopra.core.wire.TransferChunk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ final class CopyStream implements AutoCloseable {
 
     /** Returns the next records, through the one that reaches {@code maxBytes}. */
     CopyChunk.Builder readChunk(int maxBytes) {
-        CopiedRecords.Builder records = CopiedRecords.newBuilder();
+        List<GroupRecord> records = new ArrayList<>();
         for (int byteCount = 0; byteCount < maxBytes && groupIndex < groups.size(); ) {
             PulledGroup group = groups.get(groupIndex);
             if (cursor == null) {
@@ -49,17 +49,17 @@ final class CopyStream implements AutoCloseable {
             GroupRecord record = cursor.readRecord(maxBytes - byteCount)
                     .setGroupId(group.getGroupId())
                     .build();
-            records.addRecords(record);
+            records.add(record);
             byteCount += record.getSerializedSize();
             if (cursor.isFinished) {
                 cursor = null;
                 groupIndex++;
             }
         }
-        ByteString encoded = records.build().toByteString();
+        ByteString encoded = TransferChunk.encodeFrame(records);
         return CopyChunk.newBuilder()
                 .setRecords(encoded)
-                .setChecksum(SnapshotSender.computeChecksum(encoded))
+                .setChecksum(TransferChunk.computeChecksum(encoded))
                 .setIsLast(groupIndex == groups.size());
     }
 
@@ -125,12 +125,9 @@ final class CopyStream implements AutoCloseable {
 
         /** Returns whether these were the last rows. */
         private boolean addRows(GroupRecord.Builder record, ByteString startKey, int maxBytes) {
-            SnapshotChunk.Builder rows = SnapshotSender.readChunk(
-                    image.getRows(snapshot),
-                    maxBytes,
-                    SnapshotChunk.newBuilder().setStartKey(startKey));
-            record.addSnapshotEffects(rows.getEffects());
-            nextRowKey = rows.getNextKey();
+            SnapshotChunks.Rows rows = SnapshotChunks.readRows(image.getRows(snapshot), startKey, maxBytes);
+            record.addSnapshotEffects(rows.effects());
+            nextRowKey = rows.nextKey();
             if (nextRowKey.isEmpty()) {
                 record.setInstalledState(header.getState());
             }

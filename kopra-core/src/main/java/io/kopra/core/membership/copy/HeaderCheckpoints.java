@@ -11,7 +11,7 @@ import java.util.List;
  * Holds back requests that scan the stored headers, until the store has every replica that they must see. A checkpoint
  * writes all changed replicas, and is shared by the requests that wait for it.
  */
-final class HeaderCheckpoints {
+public final class HeaderCheckpoints {
     private static final int MAX_WAITING_REQUESTS = 4096;
     private static final int MAX_RESYNCS = 1024;
 
@@ -28,7 +28,7 @@ final class HeaderCheckpoints {
     private Checkpoint stored = new Checkpoint(0, 0, false);
     private long startedCount;
 
-    HeaderCheckpoints(Topology topology, ReplicaCache replicas) {
+    public HeaderCheckpoints(Topology topology, ReplicaCache replicas) {
         this.topology = topology;
         this.replicas = replicas;
     }
@@ -51,6 +51,14 @@ final class HeaderCheckpoints {
             waitingRequests.add(retry);
         }
         return true;
+    }
+
+    /** Runs {@code action} once the stored headers date from after the adoption of the current map. */
+    public void runOnceStored(Runnable action) {
+        if (!deferUnlessStored(
+                ResyncScope.getDefaultInstance(), topology.getShardMap().getVersion(), () -> runOnceStored(action))) {
+            action.run();
+        }
     }
 
     private long registerResync(long runId) {

@@ -1,6 +1,9 @@
 package io.kopra.core.membership.copy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.kopra.api.proto.Member;
+import io.kopra.core.catchup.BulkPacer;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.ConfirmedCountdown;
 import io.kopra.core.cluster.Peer;
@@ -11,6 +14,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.PullGroups;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.ReplicaCache;
@@ -32,15 +36,17 @@ import org.jspecify.annotations.Nullable;
  * a {@link Resync} it copies the shards of that instead.
  */
 public final class ShardCopier {
-    private static final int MAX_COPIES = 64;
+    private static final int MAX_COPIES = 128;
 
     /** The node does not vote meanwhile, and most copies of a resync are one small listing, so round trips dominate. */
     private static final int MAX_RESYNC_COPIES = 512;
 
     private static final int MAX_PAGE_GROUPS = 512;
     private static final int MIN_CHUNK_BYTES = 128;
-    private static final int MAX_CHUNK_BYTES = 2 << 20;
-    private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
+    private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+    /** A source drops frames when it has queued more than this for one peer. */
+    private static final long MAX_BYTES_PER_SOURCE = 16 << 20;
 
     /**
      * A shard whose data is here, and that waits for its change lists to be stored and for older leases to end.
@@ -60,6 +66,7 @@ public final class ShardCopier {
     private final ClusterClocks clocks;
     private final MembershipSender sender;
     private final ChangeLog changeLog;
+    private final BulkPacer pacer;
     private final ArrayDeque<ShardCopy> waitingCopies = new ArrayDeque<>();
     private final Map<Integer, ShardCopy> copies = new TreeMap<>();
     private final Map<Integer, FinishedCopy> finishedCopies = new TreeMap<>();
@@ -68,6 +75,7 @@ public final class ShardCopier {
     private final Map<Integer, Long> copiedJoinEpochs = new TreeMap<>();
 
     private final Set<Integer> silentSourceIds = new HashSet<>();
+    private final Multiset<Integer> streamSourceIds = HashMultiset.create();
     private long lastRequestId;
 
     public ShardCopier(
@@ -81,6 +89,7 @@ public final class ShardCopier {
             ClusterClocks clocks,
             MembershipSender sender,
             ChangeLog changeLog,
+            BulkPacer pacer,
             Map<Integer, Long> recoveredJoinEpochs) {
         this.runtime = runtime;
         this.topology = topology;
@@ -92,6 +101,7 @@ public final class ShardCopier {
         this.clocks = clocks;
         this.sender = sender;
         this.changeLog = changeLog;
+        this.pacer = pacer;
         lastRequestId = (long) localVoter.incarnation() << 40;
         copiedJoinEpochs.putAll(recoveredJoinEpochs);
     }
@@ -226,10 +236,23 @@ public final class ShardCopier {
         return Math.clamp(runtime.settings().capacity().maxCachedGroups() / (2 * copies.size()), 2, MAX_PAGE_GROUPS);
     }
 
-    int getChunkBytes() {
-        long budgetBytes =
-                Math.min(MAX_BYTES_IN_FLIGHT, runtime.settings().capacity().maxBufferedBytes() / 16);
-        return Math.clamp(budgetBytes / copies.size(), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    /** Gives {@code request} one copy's share of the bytes in flight, in at least two chunks. */
+    PullGroups.Builder limitRequest(int sourceId, PullGroups.Builder request) {
+        long totalBytes = Math.min(
+                MAX_BYTES_PER_SOURCE * streamSourceIds.elementSet().size(),
+                runtime.settings().capacity().maxBufferedBytes() / 8);
+        long budgetBytes = Math.min(totalBytes / copies.size(), MAX_BYTES_PER_SOURCE / streamSourceIds.count(sourceId));
+        int chunkBytes = Math.clamp(budgetBytes / 2, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        return request.setMaxBytes(chunkBytes).setWindow((int) Math.max(2, budgetBytes / chunkBytes));
+    }
+
+    /** Returns the source of each open stream. The copies maintain it. */
+    Multiset<Integer> getStreamSourceIds() {
+        return streamSourceIds;
+    }
+
+    BulkPacer getPacer() {
+        return pacer;
     }
 
     /** Pages stop waiting for a source that has let a listing time out, until it answers again. */

@@ -3,14 +3,10 @@ package io.kopra.core.membership.copy;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
-import io.kopra.core.catchup.SnapshotSender;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
-import io.kopra.core.model.StoredMessages;
-import io.kopra.core.proto.CopiedRecords;
-import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.ListHeaders;
@@ -24,18 +20,17 @@ import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.TransferChunk;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The copy of one shard to this node, a page at a time. One request is in flight, so the receiver sets the pace. */
+/** The copy of one shard to this node, a page at a time. The receiver sets the pace. */
 final class ShardCopy {
     /** A page that needs more pulls was listed too long ago, or a source cannot give what its header showed. */
     private static final int MAX_PULLS_PER_PAGE = 12;
-
-    private static final int MAX_CHUNK_ATTEMPTS = 4;
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -69,12 +64,11 @@ final class ShardCopy {
     /** Null while the next page is being listed. */
     private @Nullable CopyPage page;
 
-    /** The request for the next chunk, if one is expected. */
-    private PullGroups.@Nullable Builder pull;
+    /** Present while chunks are expected. */
+    private @Nullable ChunkReceiver receiver;
 
     private int sourceId;
     private int pullCount;
-    private int attemptCount;
 
     /** The step that waits for the disk, or for the next tick. */
     private @Nullable Runnable deferredStep;
@@ -119,9 +113,17 @@ final class ShardCopy {
         if (page != null) {
             page.releaseReplicas();
         }
+        closeStream();
         page = null;
-        pull = null;
         requestId = 0;
+    }
+
+    private void closeStream() {
+        if (receiver != null) {
+            receiver.closeReceiver();
+            receiver = null;
+            copier.getStreamSourceIds().remove(sourceId);
+        }
     }
 
     void startPage() {
@@ -189,8 +191,8 @@ final class ShardCopy {
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
             terms.mergeTerms(reply.getHeaderPage().getTerms());
             comparePageIfListed(false);
-        } else if (reply.hasChunk() && page != null && pull != null) {
-            applyChunk(page, pull, reply.getChunk());
+        } else if (reply.hasChunk() && receiver != null) {
+            receiver.handleChunk(reply.getChunk());
         }
     }
 
@@ -212,7 +214,9 @@ final class ShardCopy {
             return;
         }
         List<CopyPage.Listing> listings = listingsByMemberId.values().stream()
-                .sorted(Comparator.comparingInt(listing -> getRoundTripMicros(listing.source())))
+                .sorted(Comparator.comparing(
+                        CopyPage.Listing::source,
+                        Comparator.comparingLong(this::rankSource).thenComparingInt(this::getRoundTripMicros)))
                 .toList();
         CopyPage listedPage = new CopyPage(
                 runtime,
@@ -228,6 +232,14 @@ final class ShardCopy {
         }
         page = listedPage;
         listedPage.loadReplicas(() -> continuePage(listedPage));
+    }
+
+    /** A join prefers its own site, and then the source with the fewest streams, since each has a link of its own. */
+    private long rankSource(Member source) {
+        if (resync != null || source.getSite() == topology.getSite()) {
+            return -1;
+        }
+        return copier.getStreamSourceIds().count(source.getMemberId());
     }
 
     /** A former voter that resyncs has no peers in the shard, and so no measurements. */
@@ -252,8 +264,9 @@ final class ShardCopy {
         if (next != null && ++pullCount <= MAX_PULLS_PER_PAGE) {
             requestId = copier.createRequestId();
             sourceId = next.source().getMemberId();
-            attemptCount = 0;
-            requestChunk(PullGroups.newBuilder().addAllGroups(next.groups()));
+            receiver = new ChunkReceiver(runtime, next.groups(), new PullListener(current));
+            copier.getStreamSourceIds().add(sourceId);
+            receiver.requestChunks();
         } else if (next != null || !current.canFinish()) {
             earlierStablePositions =
                     canGiveUpRows(listUnansweredSources()) ? current.collectStablePositions() : Map.of();
@@ -274,32 +287,40 @@ final class ShardCopy {
         }
     }
 
-    private void requestChunk(PullGroups.Builder request) {
-        if (!deferIfBacklogged(() -> requestChunk(request))) {
-            pull = request.setMaxBytes(copier.getChunkBytes());
-            sentNanos = runtime.getNowNanos();
-            copier.sendRequest(sourceId, createRequest(sourceId).setPullGroups(request));
-        }
-    }
+    private final class PullListener implements ChunkReceiver.Listener {
+        private final CopyPage pulledPage;
 
-    private void applyChunk(CopyPage current, PullGroups.Builder request, CopyChunk chunk) {
-        if (chunk.getChunkIndex() != request.getChunkIndex()
-                || chunk.getChecksum() != SnapshotSender.computeChecksum(chunk.getRecords())) {
-            return;
+        PullListener(CopyPage pulledPage) {
+            this.pulledPage = pulledPage;
         }
-        pull = null;
-        deferredStep = null;
-        attemptCount = 0;
-        runtime.events()
-                .countEvents(EventCounts.Event.COPIED_BYTES, chunk.getRecords().size());
-        StoredMessages.parseMessage(CopiedRecords.parser(), chunk.getRecords())
-                .getRecordsList()
-                .forEach(current::applyRecord);
-        if (chunk.getIsLast()) {
-            continuePage(current);
-        } else {
-            requestChunk(
-                    PullGroups.newBuilder().setStreamId(chunk.getStreamId()).setChunkIndex(chunk.getChunkIndex() + 1));
+
+        @Override
+        public void sendRequest(PullGroups.Builder request) {
+            copier.sendRequest(sourceId, createRequest(sourceId).setPullGroups(copier.limitRequest(sourceId, request)));
+        }
+
+        @Override
+        public void applyChunk(TransferChunk chunk) {
+            runtime.events().countEvents(EventCounts.Event.COPIED_BYTES, chunk.sizeBytes());
+            replicaLog.logTransfer(chunk, pulledPage::getReplica);
+        }
+
+        /** A node that resyncs does not vote meanwhile, so it takes no tokens. */
+        @Override
+        public void awaitBandwidth(TransferChunk chunk, Runnable action) {
+            copier.getPacer().acquireBytes(resync == null ? chunk.sizeBytes() : 0, () -> runUnlessBacklogged(action));
+        }
+
+        private void runUnlessBacklogged(Runnable action) {
+            if (pulledPage.equals(page) && !deferIfBacklogged(() -> runUnlessBacklogged(action))) {
+                action.run();
+            }
+        }
+
+        @Override
+        public void finishStream() {
+            closeStream();
+            continuePage(pulledPage);
         }
     }
 
@@ -314,12 +335,8 @@ final class ShardCopy {
         } else if (page == null && elapsedNanos >= intervals.getSettleNanos()) {
             requestListings();
             comparePageIfListed(true);
-        } else if (pull != null && elapsedNanos >= (1 + attemptCount) * intervals.leaseNanos()) {
-            if (++attemptCount < MAX_CHUNK_ATTEMPTS && !copier.isUnreachable(sourceId)) {
-                requestChunk(pull);
-            } else {
-                restartPage();
-            }
+        } else if (receiver != null && !receiver.tryRepeatRequest(!copier.isUnreachable(sourceId))) {
+            restartPage();
         }
     }
 

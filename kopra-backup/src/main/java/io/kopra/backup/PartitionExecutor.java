@@ -1,0 +1,161 @@
+package io.kopra.backup;
+
+import com.google.common.collect.Maps;
+import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.CopyGroups;
+import io.kopra.api.proto.GroupEntries;
+import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListedGroup;
+import io.kopra.api.proto.PartitionIndex;
+import io.kopra.api.proto.PartitionTask;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.Partition;
+import io.kopra.backup.repository.Repository;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Lists the groups of a partition, and divides the work on them among their homes. For a repository it runs on the nodes,
+ * so the command handles nothing whose size follows the number of groups.
+ */
+public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
+    /** A cut starts and ends with a map, so what a voter held when it had that map is enough. */
+    private static final ListGroupsRequest LISTING =
+            ListGroupsRequest.newBuilder().setOmitsChangesSinceMap(true).build();
+
+    /** The task's listings come from voters that have {@code shardMap}. */
+    static PartitionTask.Builder describePartition(Partition partition, ShardMap shardMap) {
+        return PartitionTask.newBuilder()
+                .setPartition(partition.index())
+                .setFirstShard(partition.firstShard())
+                .setEndShard(partition.endShard())
+                .setMinShardMapVersion(shardMap.getVersion());
+    }
+
+    public static boolean isPartitionTask(BackupTask task) {
+        return task.hasCopyPartition() || task.hasReleasePartition();
+    }
+
+    /** Blocks until {@code task} is done. Releasing needs no repository. */
+    public BackupTaskResult executeTask(BackupTask task, Supplier<Repository> repositorySource) {
+        PartitionTask work = task.hasCopyPartition() ? task.getCopyPartition() : task.getReleasePartition();
+        if (control.getShardMap().getVersion() < work.getMinShardMapVersion()) {
+            control.fetchCurrentMap();
+        }
+        Partition partition = new Partition(work.getPartition(), work.getFirstShard(), work.getEndShard());
+        BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
+        if (task.hasCopyPartition()) {
+            Backup.addToTotals(
+                    result.getTotalsBuilder(), copyPartition(repositorySource.get(), work.getManifest(), partition));
+        } else {
+            releasePartition(partition);
+        }
+        return result.build();
+    }
+
+    /** Appends an entry to each group that has before-images, which an idle group would otherwise keep. */
+    private void releasePartition(Partition partition) {
+        ListGroupsRequest listing =
+                LISTING.toBuilder().setOnlyWithBeforeImages(true).build();
+        runner.runTasks(
+                new PartitionLister(control)
+                        .listGroups(partition, listing).stream()
+                                .map(group -> assignGroup(group, GroupEntry.newBuilder()))
+                                .toList(),
+                groups -> BackupTask.newBuilder()
+                        .setRelease(GroupEntries.newBuilder().addAllGroups(groups)));
+    }
+
+    private PartitionIndex copyPartition(Repository repository, BackupManifest manifest, Partition partition) {
+        PartitionIndex existing = repository.findIndex(manifest.getBackupId(), partition.index());
+        if (existing != null) {
+            return existing;
+        }
+
+        List<ListedGroup> groups = new PartitionLister(control).listGroups(partition, LISTING);
+        ShardMap shardMap = control.getShardMap();
+        Map<String, GroupEntry> baseEntries = readBaseEntries(repository, manifest, partition, shardMap);
+        PartitionIndex.Builder index = PartitionIndex.newBuilder()
+                .setPartition(partition.index())
+                .setRecoveryCount(sumRecoveryCounts(shardMap, partition));
+        List<TaskRunner.Assignment<GroupEntry>> changedGroups = new ArrayList<>();
+        for (ListedGroup group : groups) {
+            GroupEntry base = baseEntries.get(group.getGroupId());
+            if (base != null && base.getLogPosition() == group.getLastPosition()) {
+                index.addGroups(base);
+            } else if (base != null && base.hasChunkList()) {
+                changedGroups.add(assignGroup(group, GroupEntry.newBuilder().setChunkList(base.getChunkList())));
+            } else {
+                changedGroups.add(assignGroup(group, GroupEntry.newBuilder()));
+            }
+        }
+        return copyGroups(repository, manifest, index, changedGroups);
+    }
+
+    /** Returns the groups of the newest base backup that has copied the partition, unless log positions were reused since. */
+    private static Map<String, GroupEntry> readBaseEntries(
+            Repository repository, BackupManifest manifest, Partition partition, ShardMap shardMap) {
+        for (String baseId : manifest.getBaseBackupIdsList()) {
+            BackupManifest base = repository.findStartedManifest(baseId);
+            if (base != null) {
+                Partition enclosing =
+                        Partition.listPartitions(base).get(partition.firstShard() / base.getShardsPerPartition());
+                PartitionIndex index = repository.findIndex(baseId, enclosing.index());
+                if (index != null) {
+                    return index.getRecoveryCount() == sumRecoveryCounts(shardMap, enclosing)
+                            ? Maps.uniqueIndex(index.getGroupsList(), GroupEntry::getGroupId)
+                            : Map.of();
+                }
+            }
+        }
+        return Map.of();
+    }
+
+    private static long sumRecoveryCounts(ShardMap shardMap, Partition partition) {
+        return shardMap.getShardsList().subList(partition.firstShard(), partition.endShard()).stream()
+                .mapToLong(Shard::getRecoveryCount)
+                .sum();
+    }
+
+    /** Copies {@code groups}, adds them to {@code index}, and returns the stored index. */
+    PartitionIndex copyGroups(
+            Repository repository,
+            BackupManifest manifest,
+            PartitionIndex.Builder index,
+            List<TaskRunner.Assignment<GroupEntry>> groups) {
+        for (BackupTaskResult result : runner.runTasks(
+                groups,
+                batch -> BackupTask.newBuilder()
+                        .setBackupId(manifest.getBackupId())
+                        .setCopy(CopyGroups.newBuilder()
+                                .setCutEpoch(manifest.getCutEpoch())
+                                .addAllGroups(batch)))) {
+            index.addAllGroups(result.getGroupsList())
+                    .setWrittenBytes(index.getWrittenBytes() + result.getWrittenBytes());
+        }
+        // The command may have given this task to another node, and ended the cut while this one still read.
+        PartitionIndex stored = repository.findIndex(manifest.getBackupId(), index.getPartition());
+        if (stored == null) {
+            stored = index.setBackupId(manifest.getBackupId()).build();
+            repository.putIndex(stored);
+        }
+        return stored;
+    }
+
+    /** A group's home reads it with no message to another site. */
+    static TaskRunner.Assignment<GroupEntry> assignGroup(ListedGroup group, GroupEntry.Builder work) {
+        return new TaskRunner.Assignment<>(
+                group.getGroupId(),
+                group.getHomeSite(),
+                work.setGroupId(group.getGroupId())
+                        .setLogPosition(group.getCommitPosition())
+                        .build());
+    }
+}

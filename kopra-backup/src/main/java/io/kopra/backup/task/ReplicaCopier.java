@@ -1,0 +1,66 @@
+package io.kopra.backup.task;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.ListedChunk;
+import io.kopra.backup.repository.ChunkListWriter;
+import io.kopra.backup.repository.PackWriter;
+import io.kopra.backup.repository.Repository;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Copies groups from the store of this process, and skips the chunks that an earlier backup has. */
+record ReplicaCopier(TaskHost host, GroupClient client, long cutEpoch, Repository repository, PackWriter packs) {
+    /**
+     * Returns {@code listed} with the group's chunks, or null if the local replica cannot give them.
+     *
+     * @param minClientPosition that of a current read with the cut's epoch
+     */
+    @Nullable
+    GroupEntry copyGroup(GroupEntry listed, long minClientPosition) {
+        try (TaskHost.GroupView view = host.openGroup(listed.getGroupId(), cutEpoch, minClientPosition)) {
+            if (view == null) {
+                return null;
+            }
+            GroupEntry.Builder entry = listed.toBuilder().clearChunkList().setClientPosition(view.getClientPosition());
+            if (view.getHead().hasCutPosition()) {
+                entry.setLogPosition(view.getHead().getCutPosition());
+            }
+            GroupChunk firstChunk = readChunk(view, ByteString.EMPTY);
+            if (firstChunk.getNextPageToken().isEmpty()) {
+                packs.writeChunk(
+                        entry, view.getHead().toBuilder().mergeFrom(firstChunk).build());
+                return entry.build();
+            }
+            ChunkListWriter list = new ChunkListWriter(packs, repository.readChunkList(listed));
+            list.addChunk(firstChunk, OptionalLong.empty());
+            for (ByteString pageToken = firstChunk.getNextPageToken(); !pageToken.isEmpty(); ) {
+                pageToken = copyChunk(view, pageToken, list);
+            }
+            list.finishList(view.getHead(), entry);
+            return entry.build();
+        }
+    }
+
+    /** Returns the token of the next chunk. */
+    private ByteString copyChunk(TaskHost.GroupView view, ByteString pageToken, ChunkListWriter list) {
+        ListedChunk base = list.findBaseChunk(pageToken);
+        if (base != null
+                && base.hasFingerprint()
+                && view.computeFingerprint(pageToken, base.getNextPageToken())
+                        .equals(OptionalLong.of(base.getFingerprint()))) {
+            list.reuseChunk(base);
+            return base.getNextPageToken();
+        }
+        GroupChunk chunk = readChunk(view, pageToken);
+        list.addChunk(chunk, view.computeFingerprint(pageToken, chunk.getNextPageToken()));
+        return chunk.getNextPageToken();
+    }
+
+    private GroupChunk readChunk(TaskHost.GroupView view, ByteString pageToken) {
+        GroupChunk chunk = view.readChunk(pageToken);
+        client.awaitBandwidth(chunk.getSerializedSize());
+        return chunk;
+    }
+}

@@ -1,13 +1,10 @@
 package io.kopra.core.node;
 
-import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.read.SimpleRead;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Executes the requests of clients, on the event loop. */
 public interface CallHandler {
@@ -21,11 +18,11 @@ public interface CallHandler {
     default void recordRequestDelay(long delayNanos) {}
 
     /**
-     * Returns the encoded {@link Response} of each read, or null for one that must be submitted as a call.
+     * Answers the reads that wait for nothing, and declines the others.
      *
      * @param caller the fields that the calls of {@code reads} would have, besides their requests
      */
-    default List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> reads) {
-        return Arrays.<@Nullable ByteString>asList(new ByteString[reads.size()]);
+    default void serveSimpleReads(Call caller, List<SimpleRead> reads, SimpleRead.Receiver receiver) {
+        receiver.declineReads(reads);
     }
 }

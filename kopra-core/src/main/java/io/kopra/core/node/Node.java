@@ -1,6 +1,5 @@
 package io.kopra.core.node;
 
-import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
@@ -184,10 +183,12 @@ public final class Node implements CallHandler {
     }
 
     @Override
-    public List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> reads) {
-        return running == null
-                ? CallHandler.super.tryServeReads(caller, reads)
-                : running.getRoles().router.tryServeReads(caller, reads);
+    public void serveSimpleReads(Call caller, List<SimpleRead> reads, SimpleRead.Receiver receiver) {
+        if (running == null) {
+            receiver.declineReads(reads);
+        } else {
+            running.getRoles().router.serveSimpleReads(caller, reads, receiver);
+        }
     }
 
     private static Response createRefusal(Request request, RequestError error) {

@@ -1,7 +1,6 @@
 package io.kopra.core.node;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.core.catchup.Repairer;
@@ -26,7 +25,6 @@ import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.write.WritePipeline;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Sends each admitted call to the part of this node, or to the other node, that serves it. */
 public final class Router {
@@ -69,15 +67,16 @@ public final class Router {
         return loadSampler;
     }
 
-    /** See {@link CallHandler#tryServeReads}. */
-    List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> simpleReads) {
-        List<@Nullable ByteString> responses = reads.tryServeReads(caller, simpleReads);
-        for (int index = 0; index < responses.size(); index++) {
-            if (responses.get(index) != null) {
-                loadSampler.countRequest(simpleReads.get(index).getGroupId());
+    /** See {@link CallHandler#serveSimpleReads}. */
+    void serveSimpleReads(Call caller, List<SimpleRead> simpleReads, SimpleRead.Receiver receiver) {
+        reads.serveSimpleReads(caller, simpleReads, (finishedReads, responses) -> {
+            for (int index = 0; index < responses.size(); index++) {
+                if (responses.get(index) != null) {
+                    loadSampler.countRequest(finishedReads.get(index).getGroupId());
+                }
             }
-        }
-        return responses;
+            receiver.acceptResponses(finishedReads, responses);
+        });
     }
 
     void prefetchCalls(List<Call> calls) {

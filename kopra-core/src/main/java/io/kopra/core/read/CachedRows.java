@@ -16,17 +16,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Executes small reads on the event loop, if their rows are in the store's memory. */
+/** Executes small reads whose rows are in the store's memory. It never blocks. One thread uses it at a time. */
 final class CachedRows {
     static final int MAX_QUERIES = 16;
 
     /** The user rows of a group, at the client position {@code position}. */
-    @SuppressWarnings("ArrayRecordComponent") // Sources are never compared.
-    record Source(byte[] groupKey, RowSpace space, long position) {
+    record Source(int shard, RowSpace space, long position) {
         /** Returns null if a read of the replica's rows needs a worker. */
-        static @Nullable Source fromReplica(Replica replica, byte[] groupKey, long position) {
+        static @Nullable Source fromReplica(Replica replica, long position) {
             return replica.hasRows() && replica.countUnwrittenEffects() == 0
-                    ? new Source(groupKey, RowSpace.getUserSpace(replica.getState()), position)
+                    ? new Source(replica.getShard(), RowSpace.getUserSpace(replica.getState()), position)
                     : null;
         }
     }
@@ -44,17 +43,21 @@ final class CachedRows {
             }
             queries.add(rowQuery);
         }
-        Source source = Source.fromReplica(replica, replica.getGroupKey().toByteArray(), position);
+        Source source = Source.fromReplica(replica, position);
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
-            return source == null ? null : tryExecuteQueries(snapshot, source, request.getRequestId(), queries);
+            return source == null
+                    ? null
+                    : tryExecuteQueries(
+                            snapshot, replica.getGroupKey().toByteArray(), source, request.getRequestId(), queries);
         }
     }
 
     /** Returns the encoded {@link Response}, or null if the read needs a worker. */
     @Nullable
-    ByteString tryExecuteQueries(StoreSnapshot snapshot, Source source, long requestId, List<RowQuery> queries) {
+    ByteString tryExecuteQueries(
+            StoreSnapshot snapshot, byte[] groupKey, Source source, long requestId, List<RowQuery> queries) {
         encoder.startResponse(requestId, source.position());
-        try (GroupRows rows = snapshot.openGroup(source.groupKey(), ReadMode.CACHE_ONLY)) {
+        try (GroupRows rows = snapshot.openGroup(groupKey, ReadMode.CACHE_ONLY)) {
             for (int index = 0; index < queries.size(); index++) {
                 executeQuery(queries.get(index), source.space().getPrefixByte(), rows);
             }

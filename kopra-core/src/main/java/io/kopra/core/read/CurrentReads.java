@@ -138,7 +138,7 @@ public final class CurrentReads {
     /** Runs {@code onCurrent} when the replica is current for {@code call}, which may be at once. */
     public void awaitCurrent(Replica replica, VoterSet voters, PendingCall call, Runnable onCurrent) {
         if (isCurrent(replica, voters, call.getOrigin().clockEvidence())) {
-            countLocalRead(replica);
+            countLocalRead(recordLocalRead(replica));
             onCurrent.run();
             return;
         }
@@ -160,27 +160,27 @@ public final class CurrentReads {
         }
     }
 
-    void countLocalRead(Replica replica) {
-        runtime.countEvent(EventCounts.Event.LOCAL_READS);
-        if (replica.getPromisedBallot().getSite() != localVoter.getSite()) {
-            runtime.countEvent(EventCounts.Event.FOLLOWER_LOCAL_READS);
+    /** Returns whether this site is a follower. Its next vote then tells the leader to keep it as a reader. */
+    boolean recordLocalRead(Replica replica) {
+        boolean isAtFollower = replica.getPromisedBallot().getSite() != localVoter.getSite();
+        if (isAtFollower) {
             replica.getActivity().hasServedRead = true;
         }
+        return isAtFollower;
     }
 
-    void countLocalRead(String groupId, IdleGroup group) {
-        runtime.countEvent(EventCounts.Event.IDLE_GROUP_READS);
-        boolean isFollower = group.ballotSite() != localVoter.getSite();
-        // A reader that does not lead needs its replica, to tell the leader that it is still in use.
-        Replica replica = isFollower && SiteSets.contains(group.placement().getReaderSites(), localVoter.getSite())
+    /** Like {@link #recordLocalRead(Replica)}, for a group that has no replica on the heap. */
+    boolean recordLocalRead(String groupId, IdleGroup group) {
+        boolean isAtFollower = group.ballotSite() != localVoter.getSite();
+        Replica replica = isAtFollower && SiteSets.contains(group.placement().getReaderSites(), localVoter.getSite())
                 ? replicas.findReplica(groupId)
                 : null;
-        if (replica != null) {
-            countLocalRead(replica);
-        } else {
-            runtime.countEvent(EventCounts.Event.LOCAL_READS);
-            runtime.events().countEvents(EventCounts.Event.FOLLOWER_LOCAL_READS, isFollower ? 1 : 0);
-        }
+        return replica == null ? isAtFollower : recordLocalRead(replica);
+    }
+
+    void countLocalRead(boolean isAtFollower) {
+        runtime.countEvent(EventCounts.Event.LOCAL_READS);
+        runtime.events().countEvents(EventCounts.Event.FOLLOWER_LOCAL_READS, isAtFollower ? 1 : 0);
     }
 
     private void startQuery(Replica replica, VoterSet voters, Waiter waiter) {
@@ -290,7 +290,7 @@ public final class CurrentReads {
                 startQuery(replica, voters, waiter);
                 return false;
             }
-            countLocalRead(replica);
+            countLocalRead(recordLocalRead(replica));
         }
         return actions.add(waiter.onCurrent);
     }

@@ -11,26 +11,40 @@ import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.replica.IdleGroup;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
-import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Authorities;
 import io.kopra.core.transaction.RowSpace;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the reads of a client's batch that wait for nothing: the replica is current, and the rows are in memory. They
- * need no pending call and no replica on the heap, and their processor cache misses overlap (journal/read-path.md).
+ * need no pending call and no replica on the heap. The event loop confirms their positions, and one job reads all their rows,
+ * so that the processor's cache misses overlap (journal/read-path.md).
  */
 final class ImmediateReads {
+    /** Fewer reads take the event loop less time than waking a worker. */
+    private static final int MIN_READS_PER_JOB = 6;
+
+    /** Bounds the responses that jobs hold. While the workers are this far behind, the event loop executes the reads. */
+    private static final int MAX_RUNNING_JOBS = 8;
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final ReplicaCache replicas;
     private final CurrentReads currentReads;
 
     private final CachedRows cachedRows;
+
+    /** For jobs. */
+    private final Deque<CachedRows> spareCachedRows = new ArrayDeque<>();
+
+    private int runningJobCount;
 
     ImmediateReads(
             NodeRuntime runtime,
@@ -45,63 +59,83 @@ final class ImmediateReads {
         this.cachedRows = cachedRows;
     }
 
-    /** See {@code CallHandler.tryServeReads}. */
-    List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> reads) {
+    /** {@code caller} has the fields that the calls of {@code reads} would have, besides their requests. */
+    void serveReads(Call caller, List<SimpleRead> reads, SimpleRead.Receiver receiver) {
         List<String> groupIds = new ArrayList<>(reads.size());
-        List<byte[]> groupKeys = new ArrayList<>(reads.size());
-        List<@Nullable VoterSet> voterSets = new ArrayList<>(reads.size());
-        for (SimpleRead read : reads) {
-            int shard = topology.computeShard(read.getGroupId());
-            groupIds.add(read.getGroupId());
-            groupKeys.add(StoreKeys.encodeGroupKey(shard, read.getGroupId()));
-            voterSets.add(topology.findVotersIfVoting(shard));
-        }
+        reads.forEach(read -> groupIds.add(read.getGroupId()));
+        replicas.prefetchGroups(groupIds);
         Authority authority = Authorities.getAuthority(caller);
-        List<@Nullable ByteString> responses = new ArrayList<>(reads.size());
-        // Nothing in this block changes a replica, so one snapshot has the written effects of all.
-        try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
-            replicas.prefetchGroups(groupIds);
-            snapshot.prefetchGroups(groupKeys);
-            for (int index = 0; index < reads.size(); index++) {
-                SimpleRead read = reads.get(index);
-                VoterSet voters = voterSets.get(index);
-                responses.add(
-                        voters != null && Authorities.hasAccess(authority, read.getGroupId())
-                                ? tryServeRead(read, groupKeys.get(index), voters, caller.getClockEvidence(), snapshot)
-                                : null);
+        ConfirmedReads confirmed = new ConfirmedReads(reads.size());
+        List<SimpleRead> declinedReads = new ArrayList<>();
+        for (SimpleRead read : reads) {
+            if (!Authorities.hasAccess(authority, read.getGroupId())
+                    || !tryConfirmRead(read, caller.getClockEvidence(), confirmed)) {
+                declinedReads.add(read);
             }
         }
-        return responses;
+        if (declinedReads.size() < reads.size()) {
+            executeReads(confirmed, receiver);
+        }
+        if (!declinedReads.isEmpty()) {
+            receiver.declineReads(declinedReads);
+        }
     }
 
-    private @Nullable ByteString tryServeRead(
-            SimpleRead read, byte[] groupKey, VoterSet voters, ClockEvidence evidence, StoreSnapshot snapshot) {
+    private boolean tryConfirmRead(SimpleRead read, ClockEvidence evidence, ConfirmedReads confirmed) {
+        int shard = topology.computeShard(read.getGroupId());
+        VoterSet voters = topology.findVotersIfVoting(shard);
+        if (voters == null) {
+            return false;
+        }
         long shardOffset = ClientPositions.computeShardOffset(topology.getShardMap(), voters.getRecord());
         Replica replica = replicas.findHeapReplica(read.getGroupId());
-        IdleGroup group = replica == null ? replicas.findIdleGroup(read.getGroupId()) : null;
-        CachedRows.Source source = null;
-        if (replica != null && currentReads.isCurrent(replica, voters, evidence)) {
-            long position =
-                    ClientPositions.computePosition(replica.getCommitPosition(), shardOffset, replica.getState());
-            source = CachedRows.Source.fromReplica(replica, groupKey, position);
-        } else if (group != null && currentReads.isCurrent(group, voters, evidence)) {
-            source = new CachedRows.Source(
-                    groupKey, RowSpace.getUserSpace(group.usesAlternateRows()), shardOffset + group.position());
-        }
-        ByteString response = source == null
-                ? null
-                : cachedRows.tryExecuteQueries(snapshot, source, read.getRequestId(), read.getQueries());
-        if (response == null) {
-            return null;
-        }
-        runtime.countEvent(EventCounts.Event.REQUESTS);
-        runtime.countEvent(EventCounts.Event.IMMEDIATE_READS);
-
         if (replica != null) {
-            currentReads.countLocalRead(replica);
-        } else if (group != null) {
-            currentReads.countLocalRead(read.getGroupId(), group);
+            CachedRows.Source source = CachedRows.Source.fromReplica(
+                    replica,
+                    ClientPositions.computePosition(replica.getCommitPosition(), shardOffset, replica.getState()));
+            if (source == null || !currentReads.isCurrent(replica, voters, evidence)) {
+                return false;
+            }
+            confirmed.addRead(read, source, currentReads.recordLocalRead(replica));
+            return true;
         }
-        return response;
+        IdleGroup group = replicas.findIdleGroup(read.getGroupId());
+        if (group == null || !currentReads.isCurrent(group, voters, evidence)) {
+            return false;
+        }
+        runtime.countEvent(EventCounts.Event.IDLE_GROUP_READS);
+        confirmed.addRead(
+                read,
+                new CachedRows.Source(
+                        shard, RowSpace.getUserSpace(group.usesAlternateRows()), shardOffset + group.position()),
+                currentReads.recordLocalRead(read.getGroupId(), group));
+        return true;
+    }
+
+    private void executeReads(ConfirmedReads confirmed, SimpleRead.Receiver receiver) {
+        StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot();
+        if (confirmed.getReads().size() < MIN_READS_PER_JOB || runningJobCount == MAX_RUNNING_JOBS) {
+            finishReads(confirmed, confirmed.executeReads(snapshot, cachedRows), receiver);
+            return;
+        }
+        runningJobCount++;
+        CachedRows jobRows = Objects.requireNonNullElseGet(spareCachedRows.poll(), CachedRows::new);
+        runtime.environment().workers().submitJob(() -> confirmed.executeReads(snapshot, jobRows), responses -> {
+            runningJobCount--;
+            spareCachedRows.push(jobRows);
+            finishReads(confirmed, responses, receiver);
+        });
+    }
+
+    private void finishReads(
+            ConfirmedReads confirmed, List<@Nullable ByteString> responses, SimpleRead.Receiver receiver) {
+        for (int index = 0; index < responses.size(); index++) {
+            if (responses.get(index) != null) {
+                runtime.countEvent(EventCounts.Event.REQUESTS);
+                runtime.countEvent(EventCounts.Event.IMMEDIATE_READS);
+                currentReads.countLocalRead(confirmed.isAtFollower(index));
+            }
+        }
+        receiver.acceptResponses(confirmed.getReads(), responses);
     }
 }

@@ -78,8 +78,8 @@ public final class ReadService {
     }
 
     /** See {@link ImmediateReads}. */
-    public List<@Nullable ByteString> tryServeReads(Call caller, List<SimpleRead> reads) {
-        return immediateReads.tryServeReads(caller, reads);
+    public void serveSimpleReads(Call caller, List<SimpleRead> reads, SimpleRead.Receiver receiver) {
+        immediateReads.serveReads(caller, reads, receiver);
     }
 
     public void serveRead(Replica replica, VoterSet voters, PendingCall call) {

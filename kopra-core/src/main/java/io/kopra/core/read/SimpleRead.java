@@ -1,7 +1,9 @@
 package io.kopra.core.read;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,16 @@ import org.jspecify.annotations.Nullable;
  * those, so they become a {@link Request} only if it cannot.
  */
 public final class SimpleRead {
+    /** Gets each read of a batch exactly once, on the event loop, in one or more calls. */
+    public interface Receiver {
+        /** {@code responses} has the encoded response of each read, or null for one that must be submitted as a call. */
+        void acceptResponses(List<SimpleRead> reads, List<@Nullable ByteString> responses);
+
+        default void declineReads(List<SimpleRead> reads) {
+            acceptResponses(reads, Arrays.<@Nullable ByteString>asList(new ByteString[reads.size()]));
+        }
+    }
+
     private final long requestId;
     private final String groupId;
     private final int timeoutMillis;

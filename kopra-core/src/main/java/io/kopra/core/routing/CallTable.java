@@ -18,9 +18,6 @@ public final class CallTable {
     /** After this many routings, the client's backoff takes over. That breaks a duel of two candidates. */
     static final int MAX_RETRIES = 3;
 
-    /** The heap that a call takes besides its request, roughly. */
-    private static final long CALL_OVERHEAD_BYTES = 256;
-
     private final NodeRuntime runtime;
     private final Topology topology;
     private final ReplicaCache replicas;
@@ -40,7 +37,7 @@ public final class CallTable {
         int shard = topology.computeShard(call.getRequest().getGroupId());
         PendingCall pending = new PendingCall(this, call, shard, origin, onResponse);
         calls.addElement(pending);
-        byteCount += estimateBytes(pending);
+        byteCount += pending.getHeapBytes();
         runtime.countEvent(EventCounts.Event.REQUESTS);
         if ((calls.getSize() > 1 && byteCount > runtime.settings().capacity().maxBufferedBytes())
                 || replicas.isBacklogged()) {
@@ -66,7 +63,7 @@ public final class CallTable {
 
     void removeCall(PendingCall call) {
         calls.removeElement(call);
-        byteCount -= estimateBytes(call);
+        byteCount -= call.getHeapBytes();
     }
 
     /** Called once per tick. */
@@ -97,11 +94,5 @@ public final class CallTable {
                                 voters.getSiteCount(),
                                 SiteSets.countSites(voters.selectSites(peer -> !peer.isSilent())),
                                 SiteSets.countSites(voters.getLiveSites())));
-    }
-
-    private static long estimateBytes(PendingCall call) {
-        return CALL_OVERHEAD_BYTES
-                + call.getCall().getSerializedSize()
-                + call.getCall().getExpansionBytes();
     }
 }

@@ -11,11 +11,19 @@ import java.util.function.Consumer;
 
 /** A request that has been admitted and not yet answered. The first response wins; later ones are ignored. */
 public final class PendingCall extends IndexedSet.Element {
+    /** The heap that a call takes besides its request, roughly. */
+    private static final long OVERHEAD_BYTES = 256;
+
     private final CallTable table;
     private final Call call;
     private final Origin origin;
     private final Consumer<Response> onResponse;
     private final int shard;
+
+    // Copies, so that a response after a round trip does not read the request again.
+    private final long requestId;
+    private final long heapBytes;
+
     private final StageTimer timer;
     private boolean mayTakeEffect;
     private boolean isDone;
@@ -35,6 +43,8 @@ public final class PendingCall extends IndexedSet.Element {
         this.table = table;
         this.call = call;
         this.shard = shard;
+        this.requestId = call.getRequest().getRequestId();
+        this.heapBytes = OVERHEAD_BYTES + call.getSerializedSize() + call.getExpansionBytes();
         this.timer = new StageTimer(table.getNowNanos());
         this.origin = origin;
         this.onResponse = onResponse;
@@ -46,6 +56,10 @@ public final class PendingCall extends IndexedSet.Element {
 
     public Request getRequest() {
         return call.getRequest();
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
     }
 
     public int getShard() {
@@ -90,20 +104,28 @@ public final class PendingCall extends IndexedSet.Element {
                     && !getRequest().hasWatch()) {
                 table.getSlowRequests().recordCall(call, response, timer, nowNanos);
             }
-            detachCall().accept(response);
+            removeFromTable();
+            onResponse.accept(addRequestId(response, requestId));
         }
     }
 
     /** Takes the call out of the table, and returns its receiver. The caller must pass it exactly one response. */
     public Consumer<Response> detachCall() {
+        removeFromTable();
+        long ownRequestId = requestId;
+        Consumer<Response> receiver = onResponse;
+        return response -> receiver.accept(addRequestId(response, ownRequestId));
+    }
+
+    private void removeFromTable() {
         isDone = true;
         table.removeCall(this);
-        long requestId = getRequest().getRequestId();
-        Consumer<Response> receiver = onResponse;
-        return response -> receiver.accept(
-                response.getRequestId() == requestId
-                        ? response
-                        : response.toBuilder().setRequestId(requestId).build());
+    }
+
+    private static Response addRequestId(Response response, long requestId) {
+        return response.getRequestId() == requestId
+                ? response
+                : response.toBuilder().setRequestId(requestId).build();
     }
 
     /** Responds with an error. The code becomes {@code OUTCOME_UNKNOWN} if the write may still take effect. */

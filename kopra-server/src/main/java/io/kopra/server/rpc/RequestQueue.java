@@ -196,9 +196,10 @@ public final class RequestQueue {
                     lastWaitNanos = waitNanos;
                 }
                 if (waitNanos < maxQueuedNanos.getAsLong()) {
-                    serveReads(caller, eventReads, eventCalls);
+
                     callHandler.prefetchCalls(eventCalls);
                     eventCalls.forEach(this::runCall);
+                    serveReads(caller, eventReads);
                 } else {
                     eventReads.forEach(read -> sink.acceptResponse(createRefusal(read.getRequestId(), QUEUE_SLOW)));
                     eventCalls.forEach(this::refuseCall);
@@ -246,25 +247,31 @@ public final class RequestQueue {
             }
         }
 
-        /** Answers the reads that wait for nothing, and adds the others to {@code eventCalls}. */
-        private void serveReads(Call caller, List<SimpleRead> eventReads, List<Call> eventCalls) {
-            if (eventReads.isEmpty()) {
-                return;
+        private void serveReads(Call caller, List<SimpleRead> eventReads) {
+            if (!eventReads.isEmpty()) {
+                runningCallCount += eventReads.size();
+                callHandler.serveSimpleReads(
+                        caller,
+                        eventReads,
+                        (finishedReads, responses) -> finishReads(caller, finishedReads, responses));
             }
-            List<@Nullable ByteString> responses = callHandler.tryServeReads(caller, eventReads);
+        }
+
+        private void finishReads(Call caller, List<SimpleRead> finishedReads, List<@Nullable ByteString> responses) {
             int servedCount = 0;
-            for (int index = 0; index < eventReads.size(); index++) {
-                SimpleRead read = eventReads.get(index);
+            for (int index = 0; index < finishedReads.size(); index++) {
+                SimpleRead read = finishedReads.get(index);
                 ByteString response = responses.get(index);
                 if (response == null) {
-                    eventCalls.add(
-                            caller.toBuilder().setRequest(read.toRequest()).build());
+                    runCall(caller.toBuilder().setRequest(read.toRequest()).build());
                 } else {
                     sink.acceptEncodedRead(read.getRequestId(), response);
                     servedCount++;
                 }
             }
             metrics.recordReads(servedCount, arrivalNanos);
+            runningCallCount -= finishedReads.size();
+            signalIfDrained();
         }
 
         private void refuseCall(Call call) {

@@ -15,6 +15,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.read.SimpleRead;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,6 +32,8 @@ public final class Machine {
     private final Suspension downtime = new Suspension();
     private final Map<String, Long> endedProcessCounters = new TreeMap<>();
     private @Nullable NodeProcess process;
+
+    private boolean repeatsReads;
     private @Nullable Runnable interruption;
     private int stepsUntilInterruption;
     private boolean hasProcedures = true;
@@ -149,6 +152,11 @@ public final class Machine {
                 onResponse));
     }
 
+    /** Has every other read repeated in its batch, which is then large enough to run on a worker. */
+    public void enableReadBatches() {
+        repeatsReads = true;
+    }
+
     private void executeCall(Node node, Call call, Consumer<Response> onResponse) {
         cluster.getObserver().onCallSubmitted(this, call);
         Consumer<Response> receiver = response -> {
@@ -157,14 +165,20 @@ public final class Machine {
         };
         byte[] request = call.getRequest().toByteArray();
         SimpleRead read = SimpleRead.tryDecodeRequest(request, 0, request.length);
-        ByteString response =
-                read == null ? null : node.tryServeReads(call, List.of(read)).getFirst();
-        if (response == null) {
+        if (read == null) {
             node.prefetchCalls(List.of(call));
             node.submitCall(call, receiver);
-        } else {
-            receiver.accept(StoredMessages.parseMessage(Response.parser(), response));
+            return;
         }
+        List<SimpleRead> batch = Collections.nCopies(repeatsReads && read.getRequestId() % 2 == 0 ? 8 : 1, read);
+        node.serveSimpleReads(call, batch, (_, responses) -> {
+            ByteString response = responses.getLast();
+            if (response == null) {
+                node.submitCall(call, receiver);
+            } else {
+                receiver.accept(StoredMessages.parseMessage(Response.parser(), response));
+            }
+        });
     }
 
     /** Returns the node's status without waking it, or null if it is down. */

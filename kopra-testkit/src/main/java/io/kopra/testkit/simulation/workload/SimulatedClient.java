@@ -106,6 +106,9 @@ public final class SimulatedClient {
         Request.Builder copy = request.toBuilder().setRequestId(++lastRequestId).setTimeoutMillis((int)
                 Math.max(1, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
         Call.Builder call = Call.newBuilder().setRequest(copy).setIsPrivileged(true);
+        if (variesConnections) {
+            machine.enableReadBatches();
+        }
         return switch (variesConnections ? random.nextInt(16) : -1) {
             case 0 -> machine.submitCall(call.build(), onResponse);
             case 1 -> machine.submitCall(call, new SimulatedConnection(cluster), onResponse);

@@ -11,7 +11,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 
-/** One end of the connection for one call, between a node and its child process. Any thread may send. */
+/** One end of a connection between a node and its child process, for one call at a time. Any thread may send. */
 final class CallConnection implements Closeable {
     private final InputStream input;
     private final OutputStream output;
@@ -34,7 +34,11 @@ final class CallConnection implements Closeable {
     }
 
     @Override
-    public void close() throws IOException {
-        output.close();
+    public void close() {
+        try {
+            output.close();
+        } catch (IOException _) {
+            // Linux releases the descriptor even if close fails.
+        }
     }
 }

@@ -28,7 +28,7 @@ public final class ChildMain {
     private static final int TIMEOUT_FACTOR = 2;
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
-    private final Set<ChildCall> calls = ConcurrentHashMap.newKeySet();
+    private final Set<ChildSession> sessions = ConcurrentHashMap.newKeySet();
     private final Path socketFile;
     private final Duration timeout;
     private final Map<String, Procedure> procedures;
@@ -66,12 +66,11 @@ public final class ChildMain {
             server.bind(UnixDomainSocketAddress.of(socketFile));
             System.out.println();
             while (true) {
-                ChildCall call = new ChildCall(new CallConnection(server.accept()));
-                calls.add(call);
+                ChildSession session = new ChildSession(new CallConnection(server.accept()));
+                sessions.add(session);
                 threads.execute(() -> {
-                    call.runProcedure(procedures);
-                    lastCallNanos = System.nanoTime();
-                    calls.remove(call);
+                    session.runCalls(procedures, () -> lastCallNanos = System.nanoTime());
+                    sessions.remove(session);
                 });
             }
         }
@@ -80,13 +79,15 @@ public final class ChildMain {
     /** Returns when the process is idle, or when a call is overdue, which only an exit is certain to stop. */
     private boolean timeCalls() throws InterruptedException {
         boolean hasOverdueCall = false;
-        while (!hasOverdueCall && (!calls.isEmpty() || System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos())) {
+        while (!hasOverdueCall
+                && (sessions.stream().anyMatch(ChildSession::isRunningCall)
+                        || System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos())) {
             Thread.sleep(TICK);
             if (isHeapFull()) {
                 Runtime.getRuntime().halt(ChildProcess.OUT_OF_MEMORY_STATUS);
             }
-            for (ChildCall call : calls) {
-                hasOverdueCall |= call.abortIfOverdue(TICK, timeout);
+            for (ChildSession session : sessions) {
+                hasOverdueCall |= session.abortIfOverdue(TICK, timeout);
             }
         }
         return hasOverdueCall;

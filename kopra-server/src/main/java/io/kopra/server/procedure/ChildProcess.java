@@ -8,7 +8,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /** A JVM that runs {@link ChildMain}. It exits when the node does, and after a minute without a call. */
@@ -23,6 +25,7 @@ final class ChildProcess {
     private final Settings settings;
     private final Path socketFile;
     private final Process process;
+    private final Deque<CallConnection> idleConnections = new ArrayDeque<>();
 
     /** Returns when the process accepts calls. */
     ChildProcess(Settings settings) throws IOException {
@@ -37,7 +40,10 @@ final class ChildProcess {
             deleteSocketFile(socketFile);
             throw e;
         }
-        var _ = process.onExit().thenRun(() -> deleteSocketFile(socketFile));
+        var _ = process.onExit().thenRun(() -> {
+            deleteSocketFile(socketFile);
+            closeIdleConnections();
+        });
         try (InputStream output = process.getInputStream()) {
             if (output.read() < 0) {
                 throw new IOException("The process exited while it started");
@@ -54,8 +60,27 @@ final class ChildProcess {
         return process.isAlive();
     }
 
-    SocketChannel openConnection() throws IOException {
-        return SocketChannel.open(UnixDomainSocketAddress.of(socketFile));
+    CallConnection acquireConnection() throws IOException {
+        synchronized (this) {
+            if (!idleConnections.isEmpty()) {
+                return idleConnections.pop();
+            }
+        }
+        return new CallConnection(SocketChannel.open(UnixDomainSocketAddress.of(socketFile)));
+    }
+
+    /** {@code isReusable} says that the connection's call has ended with a result. */
+    synchronized void releaseConnection(CallConnection connection, boolean isReusable) {
+        if (isReusable && isAlive()) {
+            idleConnections.push(connection);
+        } else {
+            connection.close();
+        }
+    }
+
+    private synchronized void closeIdleConnections() {
+        idleConnections.forEach(CallConnection::close);
+        idleConnections.clear();
     }
 
     /** Called after a connection has broken. Returns false if that has another cause, as the process is still alive. */

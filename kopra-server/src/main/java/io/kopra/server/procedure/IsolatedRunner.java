@@ -137,7 +137,10 @@ final class IsolatedRunner {
     /** Returns null, with {@code transaction} unchanged, if {@code process} has exited. */
     private static @Nullable ByteString tryRunCall(ChildProcess process, IsolatedCall call, Transaction transaction)
             throws IOException, InterruptedException {
-        try (CallConnection connection = new CallConnection(process.openConnection())) {
+        CallConnection connection = null;
+        boolean hasResult = false;
+        try {
+            connection = process.acquireConnection();
             connection.sendMessage(call);
             while (true) {
                 IsolatedEvent event = connection.receiveMessage(IsolatedEvent.parser());
@@ -149,6 +152,7 @@ final class IsolatedRunner {
                         throw new ProcedureAbortedException(
                                 event.getAbort().getCode(), event.getAbort().getMessage());
                     case RESULT -> {
+                        hasResult = true;
                         applyWrites(event.getResult().getWrites(), transaction);
                         return event.getResult().getValue();
                     }
@@ -159,6 +163,10 @@ final class IsolatedRunner {
                 return null;
             }
             throw e;
+        } finally {
+            if (connection != null) {
+                process.releaseConnection(connection, hasResult);
+            }
         }
     }
 

@@ -25,28 +25,36 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One call in a child process. It reads its rows from the node. */
-final class ChildCall implements RowReader {
+/** Runs the calls of one connection in a child process, one at a time. They read their rows from the node. */
+final class ChildSession implements RowReader {
     private static final int MAX_FAILURE_CHARS = 64 << 10;
 
     private final CallConnection connection;
     private volatile @Nullable EvaluationTimer timer;
 
-    ChildCall(CallConnection connection) {
+    ChildSession(CallConnection connection) {
         this.connection = connection;
     }
 
-    void runProcedure(Map<String, Procedure> procedures) {
+    boolean isRunningCall() {
+        return timer != null;
+    }
+
+    /** Returns when the node closes the connection. */
+    void runCalls(Map<String, Procedure> procedures, Runnable onCall) {
         try (connection) {
-            IsolatedCall call = connection.receiveMessage(IsolatedCall.parser());
-            Procedure procedure = procedures.get(call.getCall().getName());
-            connection.sendMessage(
-                    procedure == null
-                            ? createAbort(
-                                    ErrorCode.OVERLOADED, "The procedure jars have changed since the node started")
-                            : executeCall(procedure, call));
+            while (true) {
+                IsolatedCall call = connection.receiveMessage(IsolatedCall.parser());
+                onCall.run();
+                Procedure procedure = procedures.get(call.getCall().getName());
+                connection.sendMessage(
+                        procedure == null
+                                ? createAbort(
+                                        ErrorCode.OVERLOADED, "The procedure jars have changed since the node started")
+                                : executeCall(procedure, call));
+            }
         } catch (IOException _) {
-            // The node has cancelled the call.
+            // The last call has failed, or the node has cancelled it.
         }
     }
 
@@ -69,13 +77,16 @@ final class ChildCall implements RowReader {
                 failure.setError(exception.getError());
             }
         }
-        timer = null;
+        // An abort that followed the result would reach the connection's next call.
+        synchronized (this) {
+            timer = null;
+        }
         boolean _ = Thread.interrupted();
         return event.build();
     }
 
     /** Tells the node whether the call is still within {@code timeout}, and returns true if not. Called once per tick. */
-    boolean abortIfOverdue(Duration tick, Duration timeout) {
+    synchronized boolean abortIfOverdue(Duration tick, Duration timeout) {
         EvaluationTimer runningTimer = timer;
         if (runningTimer == null) {
             return false;

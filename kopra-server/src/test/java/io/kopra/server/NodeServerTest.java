@@ -28,6 +28,7 @@ import io.kopra.client.config.Channels;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.procedure.MisbehavingProcedure;
 import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
@@ -166,6 +167,7 @@ class NodeServerTest {
     void servesChecksAndEveryMetricOfTheAlertRulesWithoutRowData() throws Exception {
         NodeConfig config = createConfig("a").toBuilder()
                 .setMetricsAddress(Fixtures.findFreeAddress())
+                .setProcedureJars(List.of(MisbehavingProcedure.writeJar(directory)))
                 .build();
         List<NodeConfig> configs = List.of(config, createConfig("b"), createConfig("c"));
         startServer(config);

@@ -3,6 +3,7 @@ package io.kopra.bench;
 import com.sun.management.OperatingSystemMXBean;
 import io.kopra.bench.measure.ClusterSnapshot;
 import io.kopra.bench.measure.Recorder;
+import io.kopra.bench.measure.ReturnPeriods;
 import io.kopra.bench.measure.RoundTrips;
 import io.kopra.bench.measure.Topology;
 import io.kopra.bench.report.CpuUsage;
@@ -74,6 +75,7 @@ final class TrafficPhase {
         recorder.setMeasuredStart(measuredStartNanos);
         if (outage != null) {
             context.traffic().evacuateWhenDark(outage.getSite());
+            outage.getObserver().setReturnPeriods(new ReturnPeriods(outage.getSite(), context.shardMap(), roundTrips));
         }
 
         // A generator that is late for the common start skips part of the warm-up.

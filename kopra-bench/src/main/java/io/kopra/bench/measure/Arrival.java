@@ -11,7 +11,23 @@ public record Arrival(
         int clientSite,
         int homeSite,
         BudgetClass budgetClass,
-        long budgetMicros) {
+        long budgetMicros,
+        String groupId) {
+    /** Creates an arrival with an empty group id. */
+    public Arrival(
+            Operation operation,
+            long arrivalNanos,
+            int clientSite,
+            int homeSite,
+            BudgetClass budgetClass,
+            long budgetMicros) {
+        this(operation, arrivalNanos, clientSite, homeSite, budgetClass, budgetMicros, "");
+    }
+
+    public Arrival withGroupId(String newGroupId) {
+        return new Arrival(operation, arrivalNanos, clientSite, homeSite, budgetClass, budgetMicros, newGroupId);
+    }
+
     boolean isUncontendedAtHome() {
         return clientSite == homeSite && (budgetClass == BudgetClass.HOME_READ || budgetClass == BudgetClass.WRITE);
     }

@@ -26,6 +26,7 @@ public final class OutageObserver implements Recorder.Filter {
     private volatile @Nullable Long healNanos;
     private @Nullable Long caughtUpNanos;
     private volatile boolean isDetectionLate;
+    private volatile @Nullable ReturnPeriods returnPeriods;
     private long peakLaggingGroupCount;
     /** By node of the site, its count of marked groups before the cut, and the latest during the catch-up. */
     private final Map<String, Long> markedCountsAtCut = new HashMap<>();
@@ -43,6 +44,10 @@ public final class OutageObserver implements Recorder.Filter {
     /** Counts stalls from the start of the measured time, because an external cut is detected after its stall ends. */
     public void expectLateDetection() {
         isDetectionLate = true;
+    }
+
+    public void setReturnPeriods(ReturnPeriods returnPeriods) {
+        this.returnPeriods = returnPeriods;
     }
 
     /** Records the first cut and the first heal after it. */
@@ -73,6 +78,10 @@ public final class OutageObserver implements Recorder.Filter {
             return;
         }
         traffic.drainTo(catchUpTraffic);
+        ReturnPeriods periods = returnPeriods;
+        if (periods != null && snapshot.pollNanos() - healTime > 0) {
+            statuses.forEach(periods::recordStatus);
+        }
         long laggingGroupCount =
                 statuses.stream().mapToLong(NodeStatus::getLaggingGroupCount).sum();
         peakLaggingGroupCount = Math.max(peakLaggingGroupCount, laggingGroupCount);
@@ -89,6 +98,11 @@ public final class OutageObserver implements Recorder.Filter {
     public boolean acceptTransaction(Arrival arrival, Outcome outcome, long latencyMicros) {
         Long healTime = healNanos;
         if (healTime != null && arrival.arrivalNanos() - healTime > 0) {
+            ReturnPeriods periods = returnPeriods;
+            if (periods != null) {
+                periods.recordTransaction(
+                        arrival, arrival.arrivalNanos() - healTime, outcome != Outcome.FAILED, latencyMicros);
+            }
             return true;
         }
         boolean isCut = cutNanos != null;
@@ -112,6 +126,7 @@ public final class OutageObserver implements Recorder.Filter {
     }
 
     public OutageReport createReport(long measuredStartNanos) {
+        ReturnPeriods periods = returnPeriods;
         synchronized (isolatedTraffic) {
             return new OutageReport(
                     siteName,
@@ -123,7 +138,8 @@ public final class OutageObserver implements Recorder.Filter {
                     countRepairedGroups(),
                     computeSeconds(healNanos, caughtUpNanos),
                     recorder.createSummary(catchUpTraffic),
-                    recorder.createSummary(isolatedTraffic));
+                    recorder.createSummary(isolatedTraffic),
+                    periods == null ? List.of() : periods.listWithinBudgetFractions());
         }
     }
 

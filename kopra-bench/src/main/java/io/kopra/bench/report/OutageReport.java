@@ -1,5 +1,6 @@
 package io.kopra.bench.report;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param catchUpSeconds from the heal until the site had no lagging groups
  * @param duringCatchUp the transactions that completed in that time
  * @param isolatedSite the transactions that clients sent to the site during the cut; no other figure includes them
+ * @param returnPeriods the fraction within budget in each 10 s after the heal, with the budgets of the outage in the shards
+ *     that are still on standby
  */
 public record OutageReport(
         String site,
@@ -24,4 +27,5 @@ public record OutageReport(
         long repairedGroupCount,
         @Nullable Double catchUpSeconds,
         LatencySummary duringCatchUp,
-        LatencySummary isolatedSite) {}
+        LatencySummary isolatedSite,
+        List<Double> returnPeriods) {}

@@ -116,7 +116,18 @@ public final class ResultMerger {
                 first.repairedGroupCount(),
                 first.catchUpSeconds(),
                 mergeSummaries(parts, OutageReport::duringCatchUp),
-                mergeSummaries(parts, OutageReport::isolatedSite));
+                mergeSummaries(parts, OutageReport::isolatedSite),
+                IntStream.range(
+                                0,
+                                parts.stream()
+                                        .mapToInt(part -> part.returnPeriods().size())
+                                        .min()
+                                        .orElseThrow())
+                        .mapToObj(index -> parts.stream()
+                                .mapToDouble(part -> part.returnPeriods().get(index))
+                                .average()
+                                .orElseThrow())
+                        .toList());
     }
 
     private static <T> LatencySummary mergeSummaries(List<T> parts, Function<T, LatencySummary> getSummary) {

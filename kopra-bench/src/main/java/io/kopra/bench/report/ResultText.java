@@ -131,6 +131,9 @@ public final class ResultText {
                     formatSeconds(outage.catchUpSeconds()),
                     outage.repairedGroupCount(),
                     100 * outage.duringCatchUp().computeWithinBudgetFraction());
+            appendText("Each 10 s after the heal, with the budgets of the outage in standby shards:");
+            outage.returnPeriods().forEach(fraction -> appendText(" %.1f%%", 100 * fraction));
+            appendText("%n");
             appendText(
                     "Transactions sent to the isolated site: %,d, of which %,d failed%n",
                     outage.isolatedSite().count(), outage.isolatedSite().failedCount());

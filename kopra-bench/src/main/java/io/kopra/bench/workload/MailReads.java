@@ -41,11 +41,16 @@ final class MailReads {
         int home = groups.getHome(group);
         int leader = traffic.getLeader(home);
         int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
+        String groupId = groups.formatId(group);
         Arrival arrival = traffic.beginArrival(
-                operation, arrivalNanos, site, home, site == leader ? BudgetClass.HOME_READ : BudgetClass.REMOTE_READ);
+                        operation,
+                        arrivalNanos,
+                        site,
+                        home,
+                        site == leader ? BudgetClass.HOME_READ : BudgetClass.REMOTE_READ)
+                .withGroupId(groupId);
 
         MailClient client = traffic.getSites().getMailClient(site);
-        String groupId = groups.formatId(group);
         ReadCheck check = new ReadCheck(group, groupId);
         switch (operation) {
             case FOLDER_COUNTS -> traffic.trackRead(arrival, groupId, client.readAccount(groupId), check::checkAccount);

@@ -149,7 +149,8 @@ final class MailWrites {
             int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
             boolean isContended = ledger.noteWrite(group, arrivalNanos);
             Arrival arrival = traffic.beginArrival(
-                    operation, arrivalNanos, site, home, BudgetClass.classifyWrite(isContended, false));
+                            operation, arrivalNanos, site, home, BudgetClass.classifyWrite(isContended, false))
+                    .withGroupId(groupId);
             traffic.trackWrite(
                     arrival,
                     groupId,

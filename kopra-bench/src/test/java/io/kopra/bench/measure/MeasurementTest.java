@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.bench.BenchOptions;
 import io.kopra.bench.report.CpuUsage;
 import io.kopra.bench.report.LatencySummary;
@@ -140,6 +142,26 @@ class MeasurementTest {
                         second * SECOND);
             }
         }
+    }
+
+    @Test
+    void returnPeriodsUseTheOutageBudgetOnlyInStandbyShards() {
+        ShardMap shardMap = ShardMap.newBuilder()
+                .addShards(Shard.newBuilder().addAllMemberIds(List.of(1, 2, 3)))
+                .build();
+        ReturnPeriods periods =
+                new ReturnPeriods(2, shardMap, RoundTrips.parseList(List.of("a", "b", "c"), "a-b=30,a-c=40,b-c=35"));
+        Arrival read = new Arrival(Operation.FOLDER_COUNTS, 0, 2, 2, BudgetClass.HOME_READ, 25_000).withGroupId("g");
+
+        periods.recordStatus(
+                NodeStatus.newBuilder().setMemberId(3).setStandbyShardCount(1).build());
+        periods.recordTransaction(read, SECOND, true, 60_000);
+        periods.recordTransaction(read, SECOND, true, 61_000);
+        periods.recordStatus(NodeStatus.newBuilder().setMemberId(3).build());
+        periods.recordTransaction(read, 11 * SECOND, true, 26_000);
+        periods.recordTransaction(read, 11 * SECOND, false, 1_000);
+
+        assertThat(periods.listWithinBudgetFractions()).containsExactly(0.5, 0.0);
     }
 
     private static Arrival createArrival(long arrivalNanos, int clientSite, int homeSite) {

@@ -33,7 +33,8 @@ class PeriodSummaryTest {
     }
 
     private static OutageReport createOutage(@Nullable Double healSecond) {
-        return new OutageReport("c", 2.001, healSecond, 0, 0, 0, 0, null, createSummary(0, 0), createSummary(0, 0));
+        return new OutageReport(
+                "c", 2.001, healSecond, 0, 0, 0, 0, null, createSummary(0, 0), createSummary(0, 0), List.of());
     }
 
     private static TimelineSecond createSecond(int second, int failedCount) {

@@ -18,7 +18,10 @@ public final class LiveLatency {
 
     private static final int BASELINE_WINDOW_LEASES = 5;
 
-    /** After so many ticks above the limit, background work runs at its lowest rate and is not the cause. */
+    /** Paced work holds the pressure near 1, and reduces one above this. */
+    private static final double HIGH_PRESSURE = 1.2;
+
+    /** After so many ticks of high pressure, background work runs at its lowest rate and is not the cause. */
     private static final int BACKOFF_TICKS = 10;
 
     private static final class Leader {
@@ -30,12 +33,12 @@ public final class LiveLatency {
 
     private final long windowNanos;
     private final Map<Integer, Leader> leadersByMemberId = new HashMap<>();
-    private double excessFraction;
+    private double pressure;
     private int highTickCount;
 
     // Of the current tick.
-    private long timedCount;
     private double excessCount;
+    private double maxExcessCount;
     private boolean hasBackgroundWork;
 
     public LiveLatency(Intervals intervals) {
@@ -48,7 +51,7 @@ public final class LiveLatency {
      */
     public double pollPressure() {
         hasBackgroundWork = true;
-        return Math.max(0, excessFraction / MAX_EXCESS_LATE_FRACTION);
+        return Math.max(0, pressure);
     }
 
     /** Samples this node's totals and those of each peer's last heartbeat. Called once per tick. */
@@ -74,10 +77,12 @@ public final class LiveLatency {
             double fraction = Math.clamp((double) (totalLateCount - leader.lateCount) / addedCount, 0, 1);
             double weight =
                     leader.timedCount == 0 ? 1 : Math.min(1, (double) (nowNanos - leader.sampleNanos) / windowNanos);
-            if (weight == 1 || !hasBackgroundWork || excessFraction < 0 || highTickCount >= BACKOFF_TICKS) {
+            if (weight == 1 || !hasBackgroundWork || pressure < -1 || highTickCount >= BACKOFF_TICKS) {
                 leader.baselineFraction += weight * (fraction - leader.baselineFraction);
             }
-            timedCount += addedCount;
+            // Where many writes are near the threshold, a millisecond moves several percent of them across it.
+            double noiseFraction = leader.baselineFraction * leader.baselineFraction / 2;
+            maxExcessCount += addedCount * (MAX_EXCESS_LATE_FRACTION + noiseFraction);
             excessCount += addedCount * (fraction - leader.baselineFraction);
             leader.sampleNanos = nowNanos;
         }
@@ -87,9 +92,9 @@ public final class LiveLatency {
 
     void finishTick() {
         // One pause of the garbage collector makes a tick's sample very high, so it counts for a third.
-        excessFraction += (excessCount / Math.max(1, timedCount) - excessFraction) / 3;
-        highTickCount = excessFraction > MAX_EXCESS_LATE_FRACTION ? highTickCount + 1 : 0;
-        timedCount = 0;
+        pressure += (excessCount / Math.max(1, maxExcessCount) - pressure) / 3;
+        highTickCount = pressure > HIGH_PRESSURE ? highTickCount + 1 : 0;
+        maxExcessCount = 0;
         excessCount = 0;
         hasBackgroundWork = false;
     }

@@ -229,7 +229,7 @@ public final class LogStream {
                 transfer.slice,
                 source.getSite(),
                 page.getLogsList(),
-                pacer.getRate()::recordDelay,
+                pacer.getRate()::recordPageDelay,
                 () -> finishPage(transfer, page.hasNextCursor() ? page.getNextCursor() : null));
     }
 

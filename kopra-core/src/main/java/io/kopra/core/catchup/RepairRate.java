@@ -15,6 +15,9 @@ final class RepairRate {
     private static final double MAX_INCREASE = 0.15;
     private static final double DECREASE_FACTOR = 0.8;
 
+    /** A query about a page may be so many times as late as the repair of one group. */
+    private static final int PAGE_DELAY_RATIO = 5;
+
     /** The steps themselves may take this fraction of the event loop. It is the only limit while none starts a repair. */
     private static final double MAX_LOOP_FRACTION = 0.2;
 
@@ -70,6 +73,11 @@ final class RepairRate {
     void recordDelay(long delayNanos) {
         totalDelayNanos += Math.min(delayNanos, periodNanos);
         delayCount++;
+    }
+
+    /** Like {@link #recordDelay}, for a query about a whole page, which a worker answers from the store. */
+    void recordPageDelay(long delayNanos) {
+        recordDelay(delayNanos / PAGE_DELAY_RATIO);
     }
 
     /** Reports {@link LiveLatency#pollPressure}. */

@@ -11,6 +11,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.Shards;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.NodeMessage;
@@ -158,6 +159,44 @@ class ReturnScenarioTest {
         freeSpace.run();
         script.auditCluster();
         assertThat(script.getCounter(B, "streamed_groups")).isEqualTo(groupIds.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {B, D})
+    void fullSiteThatWaitsForItsRowsRetiresNothing(int restartedSite) {
+        Runnable deliverSnapshots = script.dropMessages(sent -> sent.message().hasSnapshotRequest());
+        CommitRequest.Builder move =
+                script.testbed.client().createCommit(script.testbed.registry().allocateId());
+        move.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "d"));
+        script.awaitSuccesses(List.of(script.execute(
+                A, script.createRequest(groupIds.getFirst()).setCommit(move).build())));
+        script.runFor(LEASE_NANOS);
+        script.getMachine(restartedSite).killProcess().run();
+        script.runFor(3 * LEASE_NANOS);
+
+        assertThat(script.getMachine(restartedSite).getStatus().getStandbyShardCount())
+                .isZero();
+        assertThat(countRetainingGroups(A)).isOne();
+        deliverSnapshots.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void streamedEntriesDeposeALeaderThatMissedThem() {
+        script.dropTakeovers();
+        Runnable heal = writeDuringOutage(A);
+        Runnable deliverLists = script.addRule(transmission -> {
+            if (transmission.getReceiver().getSite() == A) {
+                transmission.dropNodeMessages(NodeMessage.KindCase.LEASE_REPLY);
+            }
+        });
+        heal.run();
+        awaitStandbyShards(A, 0);
+
+        assertThat(groupIds)
+                .noneMatch(groupId -> script.describeReplica(groupId, A).getIsLeader());
+        deliverLists.run();
+        script.auditCluster();
     }
 
     @Test

@@ -98,6 +98,15 @@ Removed as dead: `RateThreshold`. The repeated code is interface boilerplate, an
 - At term 0, a ballot could be reused after a shard has moved away and back while the other voters were silent. That predates these changes, and no
   schedule was built for it.
 - Restoring a newer and then an older backup into a new cluster answers a named id that sent messages with `TRANSACTION_UNDONE`.
-- A procedure that never returns holds a store snapshot, which keeps segments from being deleted, and deleted rows on disk.
+- A procedure that never returns holds a store snapshot, which keeps segments from being deleted, and deleted rows on disk. [Fixed later](procedure-isolation.md#a-call-that-never-returns).
 - The queue of bulk writes drops timed-out waiters only when a permit is released, not on each tick.
 - A procedure's child process loads the jars that are on disk when it starts, which may have been replaced.
+
+## Two later test changes
+
+Read by a model that wrote neither.
+
+| Change | As strict? |
+|---|---|
+| 3117b3f: `StubServer` has no time limit on its request queue | Nearly. The three tests of the limit set the production value, and no assertion changed. But the others no longer noticed an arrival time from the wrong clock, or none. The limit is now the tests' timeout of 30 s |
+| 1ad43e4: `SingleSiteTest` configures the address on which the first cluster's node listens | Yes. It still differs from the directory's address, and the error must still name that one |

@@ -134,3 +134,25 @@ A low `MAX_CONCURRENT_STREAMS` was not tried. It is a setting of the whole conne
 The limit on connections followed only the heap, and exempted admin certificates, so connections could take every descriptor. Now handshakes get an eighth of `RLIMIT_NOFILE`, and
 established connections other than peers' three eighths. With a limit of 1,024 and 1,100 connections, a node held 543 descriptors with admin certificates and 520 with client
 certificates, and `mail` beside them failed nothing.
+
+`NodeProcessTest` now runs a node under `prlimit`, with more connections than descriptors.
+
+## Unary calls, measured against the target
+
+The target is 80% of capacity, no lost lease, and recovery within 2 s. Three sites ran on an 8-vCPU machine with `--node-memory 1024`, one node confined to one vCPU, 800
+connections, and `mail` beside them. Each cluster got three overloads of 15 s at 2.5 times its capacity, with half of the capacity in between.
+
+| Capacity | Goodput, of capacity | Last second below 95% served, in the 8 s after |
+|---|---|---|
+| 7,822 | 116%, 126%, 124% | 0, 0, 2 |
+| 9,199 | 84%, 108%, 149% | 4, 0, 0 |
+| 10,722 | 76%, 123%, 107% | 6, 0, 0 |
+| 12,009 | 66%, 88%, 91% | 8, 6, 4 |
+| 8,403, with compiler threads at nice 10; not kept | 92%, 82%, 100% | 5, 1, 6 |
+
+The first row's ramp was cold and ended early. In the others, capacity is the best step of a ramp past saturation, or a first overload's goodput.
+
+- **No lease was lost.** `peer_has_grant` was 1 in every sample at every node, no commit waited for a lease, and no term started. There was no error but `OVERLOADED`, and `mail` failed nothing.
+- **Two first overloads missed 80%.** The JIT compiler took up to a third of the core in some of the worst seconds, but not in all.
+- **The backlog was gone after the first second** in each log that I read. The later dips are single seconds, and occur before an overload too. I blamed the collector, whose log has one long
+  pause, and then the compiler, whose lower priority did not remove them. The hypervisor took 9% as much time from that vCPU as it ran. The cause is not established.

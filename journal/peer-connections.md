@@ -69,3 +69,8 @@ A resumed TLS session has the certificates of its first handshake. After a renew
 
 That alone would still break every link at the same moment. So a link opens a new connection 10 s before either certificate expires, and closes the old one a second later.
 Three nodes had certificates of 50 s, renewed after 15 s of `mail` at 300 a second. d36893c failed 7,565 transactions; now none fails, and the slowest write takes 110 ms.
+
+## Socket buffers, reconsidered
+
+Could the node lift the cap of `tcp_wmem` by itself? `SO_SNDBUFFORCE` needs `CAP_NET_ADMIN`, which a database should not hold. `SO_SNDBUF` would double the cap where `wmem_max` is 4 MiB,
+and cut it to a tenth where it is 208 KiB, so it would need detection. Striping a lane needs reordering. The shipped systemd unit already raises the limit, so nothing was changed.

@@ -67,3 +67,10 @@ imports a second. d36893c did 5.8 there. `batches` shows that smaller commits lo
 - A procedure or conditional write with 100,000 mutations still holds them as objects, and is not paced unless its request is large.
 - A long page that is forwarded is decoded at the client's node.
 - Nothing here was measured on four-core machines or near the peak rate.
+
+## Read-only transactions of one certificate
+
+With a quarter of the free slots for each connection, about 30 connections took all 4,096. Evicting the largest holder's pins would fail transactions that were admitted. A plain quota for each
+certificate would not protect the processes that share one. So a certificate gets three quarters, and the first four pins of each connection may take it to seven eighths.
+
+On real processes, 40 connections asked for 6,000 and got 3,148. Another certificate then got all of its 100, and a new connection with the same one got 4. After the 40 had closed, one connection got 1,000.

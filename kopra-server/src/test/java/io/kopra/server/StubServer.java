@@ -69,8 +69,8 @@ public final class StubServer implements AutoCloseable {
     public final EventLoopGroup clientThreads = Channels.createEventLoops("test-client", 1);
     private final List<ManagedChannel> channels = new ArrayList<>();
 
-    /** Unlimited by default, so that a pause of the test machine refuses no request. */
-    public volatile long maxQueuedNanos = Long.MAX_VALUE;
+    /** Long by default, so that a pause of the test machine refuses no request. */
+    public volatile long maxQueuedNanos = Fixtures.TIMEOUT.toNanos();
 
     public StubServer(String address, Supplier<SslContext> sslContext) throws IOException {
         this(address, sslContext, new PeerDialer(address, null, Map.of()), false);

@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
@@ -327,7 +328,11 @@ final class RunningNode implements Membership.Host {
         for (BatchNotice notice : BatchNotice.decodeNotices(frame)) {
             roles.handleNotice(sender, notice, message -> receiveGroupMessage(sender, message));
         }
-        for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
+        List<ReplicaMessage> messages = ReplicaMessage.decodeMessages(frame);
+        if (messages.size() > 1) {
+            replicas.prefetchGroups(Lists.transform(messages, ReplicaMessage::groupId));
+        }
+        for (ReplicaMessage message : messages) {
             receiveGroupMessage(sender, message);
         }
     }

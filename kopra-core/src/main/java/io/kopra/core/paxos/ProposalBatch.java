@@ -3,7 +3,6 @@ package io.kopra.core.paxos;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.RecipientSites;
-import io.kopra.core.environment.CacheLines;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
@@ -11,7 +10,9 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.TicketQueue;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -99,19 +100,16 @@ final class ProposalBatch {
         openIndexes &= ~indexes;
     }
 
-    /**
-     * Loads the state of the groups at {@code indexes} into the processor's cache, which it left during the round trip.
-     * The misses of different groups overlap only in a loop as short as this one (journal/proposal-batches.md).
-     */
     void prefetchProposals(long indexes) {
-        long sum = 0;
+        List<Replica> replicas = new ArrayList<>(Long.bitCount(indexes));
+        collectReplicas(indexes, replicas);
+        Replica.prefetchReplicas(replicas);
+    }
+
+    void collectReplicas(long indexes, List<Replica> replicas) {
         for (long rest = indexes; rest != 0; rest &= rest - 1) {
-            sum += getFirstProposal(rest).replica.prefetchFields();
+            replicas.add(getFirstProposal(rest).replica);
         }
-        for (long rest = indexes; rest != 0; rest &= rest - 1) {
-            sum += getFirstProposal(rest).replica.prefetchLog();
-        }
-        CacheLines.retainLoad(sum);
     }
 
     /** Returns what {@code notice} says of the proposal at {@code index}. */

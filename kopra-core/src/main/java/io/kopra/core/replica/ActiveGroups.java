@@ -1,5 +1,6 @@
 package io.kopra.core.replica;
 
+import io.kopra.core.environment.CacheLines;
 import io.kopra.core.runtime.IndexedSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  * long as it has any.
  */
 public final class ActiveGroups<S> {
+    /** A state that a commit reads. */
+    public interface Prefetchable {
+        /** Loads that part of the state. The result is for {@link CacheLines#retainLoad}. */
+        long prefetchState();
+    }
+
     /** One role's state, in the replica's short list of them. */
     static final class Slot extends IndexedSet.Element {
         final ActiveGroups<?> role;

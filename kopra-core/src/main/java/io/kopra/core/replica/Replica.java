@@ -51,6 +51,7 @@ public final class Replica {
 
     // Derived from the fields below, so that most messages touch no other object of the group.
     private int workKinds;
+    private int earlierWorkKinds;
     private Placement placement = Placement.getDefaultInstance();
     private Placement latestPlacement = placement;
 
@@ -289,20 +290,44 @@ public final class Replica {
         this.tailBatchId = tailBatchId;
     }
 
-    /** Loads a field in each of this object's cache lines. The result is for {@link CacheLines#retainLoad}. */
-    public long prefetchFields() {
-        return shard + commitPosition + storedStart + evictionTicket + pinCount + (activity == null ? 0 : 1);
+    /**
+     * Loads what committing or trimming reads into the processor's caches, which it leaves during a round trip. The misses
+     * of different groups overlap only in loops as short as these (journal/proposal-batches.md).
+     */
+    public static void prefetchReplicas(List<Replica> replicas) {
+        long sum = 0;
+        for (Replica replica : replicas) {
+            sum += replica.shard
+                    + replica.commitPosition
+                    + replica.storedStart
+                    + replica.evictionTicket
+                    + replica.pinCount
+                    + (replica.activity == null ? 0 : 1);
+        }
+        for (Replica replica : replicas) {
+            sum += replica.groupId.charAt(0) + (replica.heapEntries == null ? 0 : replica.heapEntries.size());
+        }
+        for (Replica replica : replicas) {
+            sum += replica.prefetchLastEntry();
+        }
+        for (Replica replica : replicas) {
+            sum += replica.firstSlot != null && replica.firstSlot.state instanceof ActiveGroups.Prefetchable state
+                    ? state.prefetchState()
+                    : 0;
+        }
+        CacheLines.retainLoad(sum);
     }
 
-    /** Like {@link #prefetchFields}, for the objects that committing or trimming the last entry reads. */
-    public long prefetchLog() {
-        Entry entry = heapEntries == null || heapEntries.isEmpty() ? Entry.getDefaultInstance() : heapEntries.getLast();
-        GroupState entryState = entry.getState();
-        return groupId.charAt(0)
-                + entry.getEffects().size()
-                + entryState.getOutboxMessageCount()
-                + entryState.getRunningGeneration()
-                + entryState.getPlacement().getFullSites();
+    private long prefetchLastEntry() {
+        if (!hasTail() || heapEntries == null) {
+            return state.getOutboxMessageCount()
+                    + state.getRunningGeneration()
+                    + state.getPlacement().getFullSites();
+        }
+        Entry entry = heapEntries.getLast();
+        return (entry.getEffects().isEmpty() ? 0 : entry.getEffects().byteAt(0))
+                + entry.getState().getOutboxMessageCount()
+                + entry.getState().getPlacement().getFullSites();
     }
 
     /** Returns the lowest position whose entry is on the heap; older retained entries are in the store. */
@@ -355,6 +380,11 @@ public final class Replica {
     /** Returns the mask of {@link WorkKind}s that apply now. */
     public int getWorkKinds() {
         return workKinds;
+    }
+
+    /** Returns whether {@code kind} applies now, or has since this object was created. */
+    public boolean hasHadWork(WorkKind kind) {
+        return kind.isIn(workKinds | earlierWorkKinds);
     }
 
     private int computeWorkKinds() {
@@ -441,6 +471,7 @@ public final class Replica {
         latestPlacement = hasTail() && heapEntries != null
                 ? Placements.internPlacement(getEntry(lastPosition).getState().getPlacement())
                 : placement;
+        earlierWorkKinds |= workKinds;
         workKinds = computeWorkKinds();
     }
 

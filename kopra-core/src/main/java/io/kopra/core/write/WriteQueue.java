@@ -5,6 +5,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.Ballot;
+import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.routing.PendingCall;
 import java.util.ArrayDeque;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of one group at its leader, in each stage from arrival to response. */
-final class WriteQueue {
+final class WriteQueue implements ActiveGroups.Prefetchable {
     /** A response that waits for {@code position} to commit. {@code hasEntry} says that the entry there is its own. */
     record Reply(PendingCall call, Response response, long position, boolean hasEntry) {}
 
@@ -47,6 +48,15 @@ final class WriteQueue {
                 && (call.equals(largeCall)
                         || call.getCall().getSerializedSize() + call.getCall().getExpansionBytes()
                                 > MeteredReader.SMALL_JOB_BYTES);
+    }
+
+    @Override
+    public long prefetchState() {
+        Reply reply = replies.peek();
+        return waitingCalls.size()
+                + (reply == null
+                        ? 0
+                        : reply.call().getShard() + reply.response().getPosition());
     }
 
     boolean isIdle() {

@@ -5,9 +5,9 @@ import static io.kopra.mail.AccountKeys.createChangePageKey;
 import static io.kopra.mail.Values.parseValue;
 
 import io.kopra.api.Transaction;
-import io.kopra.mail.proto.Account;
+import io.kopra.mail.proto.AccountRow;
 import io.kopra.mail.proto.Change;
-import io.kopra.mail.proto.ChangePage;
+import io.kopra.mail.proto.ChangePageRow;
 import io.kopra.mail.proto.FolderCounts;
 
 /**
@@ -19,11 +19,11 @@ final class AccountUpdate {
     static final int MAX_FOLDERS = 1_000;
 
     private final Transaction transaction;
-    private final Account.Builder account;
+    private final AccountRow.Builder account;
 
     AccountUpdate(Transaction transaction) {
         this.transaction = transaction;
-        this.account = parseValue(Account.parser(), transaction.getValue(ACCOUNT_KEY)).toBuilder();
+        this.account = parseValue(AccountRow.parser(), transaction.getValue(ACCOUNT_KEY)).toBuilder();
     }
 
     long allocateUid() {
@@ -53,13 +53,13 @@ final class AccountUpdate {
     Change appendChange(Change.Builder unnumberedChange) {
         long sequence = account.getChangeCount() + 1;
         Change change = unnumberedChange.setSequence(sequence).build();
-        account.setChangeCount(sequence).addRecentChanges(change);
+        account.setChangeCount(sequence).addEncodedChanges(change.toByteString());
         if (sequence % CHANGES_PER_PAGE == 0) {
-            ChangePage page = ChangePage.newBuilder()
-                    .addAllChanges(account.getRecentChangesList())
+            ChangePageRow page = ChangePageRow.newBuilder()
+                    .addAllEncodedChanges(account.getEncodedChangesList())
                     .build();
             transaction.putValue(createChangePageKey(sequence / CHANGES_PER_PAGE - 1), page.toByteString());
-            account.clearRecentChanges();
+            account.clearEncodedChanges();
         }
         return change;
     }

@@ -14,10 +14,10 @@ import io.kopra.mail.proto.DeleteRequest;
 import io.kopra.mail.proto.Mail;
 import io.kopra.mail.proto.MailBatch;
 import io.kopra.mail.proto.MessageLocation;
-import io.kopra.mail.proto.MessageSummary;
 import io.kopra.mail.proto.MoveRequest;
 import io.kopra.mail.proto.SendRequest;
 import io.kopra.mail.proto.SetFlagsRequest;
+import io.kopra.mail.proto.SummaryRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,10 +110,10 @@ public final class Mailbox {
         long uid = account.allocateUid();
         IndexEntry entry = new IndexEntry(
                 folderId,
-                MessageSummary.newBuilder()
+                SummaryRow.newBuilder()
                         .setUid(uid)
                         .setFlags(flags)
-                        .setEnvelope(mail.getEnvelope())
+                        .setEncodedEnvelope(mail.getEnvelope().toByteString())
                         .build());
         transaction.putValue(createBodyKey(uid), mail.getBody());
         entry.addToFolder(transaction, account);
@@ -128,11 +128,11 @@ public final class Mailbox {
         }
         int folderId = parseValue(MessageLocation.parser(), location).getFolderId();
         ByteString summary = transaction.getValue(createSummaryKey(folderId, uid));
-        return new IndexEntry(folderId, parseValue(MessageSummary.parser(), summary));
+        return new IndexEntry(folderId, parseValue(SummaryRow.parser(), summary));
     }
 
     /** A message in a folder. A transaction commits only its last write of each row. */
-    private record IndexEntry(int folderId, MessageSummary summary) {
+    private record IndexEntry(int folderId, SummaryRow summary) {
         IndexEntry withFlags(int flags) {
             return new IndexEntry(folderId, summary.toBuilder().setFlags(flags).build());
         }

@@ -6,7 +6,6 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
-import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ResolveDeadLetter;
@@ -94,8 +93,8 @@ final class ActionExecutor {
 
     static void applyWrites(Writes writes, Authority authority, EntryBuilder entry) {
         RowSpace userSpace = RowSpace.getUserSpace(entry.getContext().state());
-        for (Mutation mutation : writes.getMutationsList()) {
-            entry.addMutation(userSpace.encodeMutation(mutation));
+        for (int index = 0; index < writes.getMutationsCount(); index++) {
+            entry.addMutation(userSpace, writes.getMutations(index));
         }
         for (int index = 0; index < writes.getMessagesCount(); index++) {
             Outbox.enqueueMessage(writes.getMessages(index), index, authority, entry);

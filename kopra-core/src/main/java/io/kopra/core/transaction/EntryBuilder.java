@@ -1,12 +1,10 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.core.model.ClientPositions;
-import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class EntryBuilder {
     private static final int POSITION_BITS = 48;
 
-    /** Further mutations are encoded early, so that no garbage collection finds many alive. */
-    private static final int MAX_DECODED_MUTATIONS = 1_000;
-
     private final EvaluationContext context;
-    private final Effects.Builder effects = Effects.newBuilder();
+    private final EffectsEncoder effects = new EffectsEncoder();
     private final GroupState.Builder state;
-    private ByteString earlierEffects = ByteString.EMPTY;
 
     EntryBuilder(EvaluationContext context) {
         this.context = context;
@@ -65,24 +59,20 @@ final class EntryBuilder {
     }
 
     void addMutation(Mutation storedMutation) {
-        if (effects.getMutationsCount() == MAX_DECODED_MUTATIONS) {
-            earlierEffects = earlierEffects.concat(effects.build().toByteString());
-            effects.clear();
-        }
-        effects.addMutations(storedMutation);
+        effects.addMutation(null, storedMutation);
+    }
+
+    /** Adds a mutation whose keys are in {@code space}. */
+    void addMutation(RowSpace space, Mutation mutation) {
+        effects.addMutation(space, mutation);
     }
 
     boolean hasMutations() {
-        return effects.getMutationsCount() > 0;
+        return !effects.isEmpty();
     }
 
     Evaluation.Append buildAppend(Response response) {
-        ByteString encodedEffects = effects.build().toByteString();
-        if (!earlierEffects.isEmpty()) {
-            encodedEffects = UnsafeByteOperations.unsafeWrap(
-                    earlierEffects.concat(encodedEffects).toByteArray());
-        }
-        Evaluation.Append append = new Evaluation.Append(response, encodedEffects, state.build());
+        Evaluation.Append append = new Evaluation.Append(response, effects.encodeEffects(), state.build());
         return state.hasCut() ? BackupCuts.preserveCut(append, context) : append;
     }
 }

@@ -171,7 +171,9 @@ public final class Evaluator {
             refusal = createStaleError(commit, context);
         }
         EntryBuilder entry = new EntryBuilder(context);
-        Response.Builder response = Response.newBuilder();
+        // With the id, the event loop need not copy the response.
+        Response.Builder response =
+                Response.newBuilder().setRequestId(call.getRequest().getRequestId());
         if (refusal != null) {
             response.setError(refusal);
         } else {

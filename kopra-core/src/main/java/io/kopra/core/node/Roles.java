@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Response;
 import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.catchup.BulkPacer;
@@ -420,8 +421,12 @@ final class Roles {
 
     private void advanceOutbox(Replica replica) {
         if (WorkKind.OUTBOX.isIn(replica.getWorkKinds()) && localVoter.isLeading(replica)) {
-            outboxes.handleCommit(replica.getGroupId(), replica.getState());
-        } else {
+            long position = replica.getCommitPosition();
+            ByteString effects = position < replica.getFirstHeapPosition()
+                    ? null
+                    : replica.getEntry(position).getEffects();
+            outboxes.handleCommit(replica.getGroupId(), replica.getState(), position, effects);
+        } else if (replica.hasHadWork(WorkKind.OUTBOX)) {
             outboxes.stopDelivery(replica.getGroupId());
         }
     }

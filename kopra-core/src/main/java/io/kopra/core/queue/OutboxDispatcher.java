@@ -1,10 +1,12 @@
 package io.kopra.core.queue;
 
+import com.google.protobuf.ByteString;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers the outboxes of the groups that this node leads, and has delivered messages removed from them. Senders take
@@ -31,8 +33,10 @@ public final class OutboxDispatcher {
     /**
      * Reports the committed state of a group that this node leads and whose outbox is not empty. Call it when that
      * state changes, and also from time to time, because the dispatcher forgets groups when it has too many.
+     *
+     * @param effects those of the entry at the commit position {@code position}, or null if they are not on the heap
      */
-    public void handleCommit(String groupId, GroupState state) {
+    public void handleCommit(String groupId, GroupState state, long position, @Nullable ByteString effects) {
         Sender sender = senders.get(groupId);
         if (sender != null && sender.getGeneration() != state.getGeneration()) {
             closeSender(sender);
@@ -44,6 +48,9 @@ public final class OutboxDispatcher {
             }
             sender = new Sender(groupId, state, this, host, budget);
             senders.put(groupId, sender);
+            if (effects != null && EntryMessages.isWholeOutbox(state, position, effects)) {
+                sender.setInitialEffects(effects);
+            }
         }
         sender.handleCommit(state);
     }

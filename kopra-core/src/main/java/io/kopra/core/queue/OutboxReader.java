@@ -60,11 +60,10 @@ final class OutboxReader {
         int receiverCount = 0;
         for (Row row : page.getRowsList()) {
             OutboxMessage message = StoredMessages.parseMessage(OutboxMessage.parser(), row.getValue());
-            envelopes.add(new Envelope(
+            envelopes.add(createEnvelope(
                     OutboxKeys.decodeSequence(row.getKey()),
-                    List.copyOf(message.getMessage().getReceiverGroupIdsList()),
-                    row.getValue().size() + DELIVERY_OVERHEAD_BYTES,
-                    message.getEnqueuedMillis()));
+                    message,
+                    row.getValue().size()));
             receiverCount += message.getMessage().getReceiverGroupIdsCount();
             if (receiverCount >= MAX_LISTED_RECEIVERS) {
                 break;
@@ -107,7 +106,19 @@ final class OutboxReader {
             throw new InvariantViolationError("Undelivered message has no payload: position=%d, index=%d"
                     .formatted(sequence.getPosition(), sequence.getIndex()));
         }
-        OutboxMessage.Builder message = StoredMessages.parseMessage(OutboxMessage.parser(), value).toBuilder();
+        return createPayload(sequence, StoredMessages.parseMessage(OutboxMessage.parser(), value));
+    }
+
+    static Envelope createEnvelope(MessageSequence sequence, OutboxMessage message, int messageBytes) {
+        return new Envelope(
+                sequence,
+                List.copyOf(message.getMessage().getReceiverGroupIdsList()),
+                messageBytes + DELIVERY_OVERHEAD_BYTES,
+                message.getEnqueuedMillis());
+    }
+
+    static Payload createPayload(MessageSequence sequence, OutboxMessage storedMessage) {
+        OutboxMessage.Builder message = storedMessage.toBuilder();
         boolean isBroadcast = message.getMessage().getReceiverGroupIdsCount() > 1;
         message.getMessageBuilder().clearReceiverGroupIds();
         OutboxMessage payload = message.build();

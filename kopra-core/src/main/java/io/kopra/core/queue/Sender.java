@@ -1,5 +1,6 @@
 package io.kopra.core.queue;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
@@ -60,6 +61,9 @@ final class Sender {
     /** The progress of the second listing, or null if none is running. */
     private @Nullable MessageSequence relistedSequence;
 
+    /** The effects of the entry that enqueued the whole initial outbox, if they are known, until it is sent. */
+    private @Nullable ByteString initialEffects;
+
     private boolean hasEvictedStreams;
     private boolean needsRelisting;
     private long oldestEvictedMillis = Long.MAX_VALUE;
@@ -108,6 +112,10 @@ final class Sender {
         return oldestMillis;
     }
 
+    void setInitialEffects(ByteString effects) {
+        initialEffects = effects;
+    }
+
     void handleCommit(GroupState state) {
         if (state.getLastOutboxPosition() > outboxEnd.getPosition()) {
             outboxStart = OutboxKeys.createEndSequence(state.getFirstOutboxPosition() - 1);
@@ -130,6 +138,14 @@ final class Sender {
     void startQuery() {
         if (isClosed || isQueryRunning) {
             return;
+        }
+        if (initialEffects != null) {
+            ByteString effects = initialEffects;
+            initialEffects = null;
+            if (budget.canListNewMessages()) {
+                sendInitialMessages(EntryMessages.parseEffects(effects));
+                return;
+            }
         }
         boolean canReadPayloads =
                 !readableStreams.isEmpty() && !receipts.isFull() && budget.isWithinSenderShare(outstandingBytes);
@@ -177,14 +193,34 @@ final class Sender {
     private void listMessages(MessageSequence start, MessageSequence end, Consumer<Listing> onListed) {
         wasLastQueryListing = true;
         queryOutbox(rows -> new OutboxReader(rows).listMessages(start, end), listing -> {
-            for (Envelope envelope : listing.envelopes()) {
-                largestMessageBytes = Math.max(largestMessageBytes, envelope.sizeBytes());
-                for (String receiverGroupId : envelope.receiverGroupIds()) {
-                    addListedMessage(receiverGroupId, envelope, start);
-                }
-            }
+            addEnvelopes(listing.envelopes(), start);
             onListed.accept(listing);
         });
+    }
+
+    /** Has the effect of a listing of the initial outbox, and then of a read of its payloads. */
+    private void sendInitialMessages(EntryMessages messages) {
+        addEnvelopes(messages.envelopes(), listedSequence);
+        listedSequence = OutboxKeys.createEndSequence(initialEndPosition);
+        for (DeliveryStream stream; !isClosed && (stream = readableStreams.poll()) != null; ) {
+            sendPage(
+                    stream,
+                    new PayloadPage(
+                            messages.selectPayloads(stream.getReceiverGroupId()),
+                            stream.createRequest().end()));
+        }
+        if (OutboxKeys.isBefore(listedSequence, outboxEnd)) {
+            dispatcher.queueSender(this);
+        }
+    }
+
+    private void addEnvelopes(List<Envelope> envelopes, MessageSequence listingStart) {
+        for (Envelope envelope : envelopes) {
+            largestMessageBytes = Math.max(largestMessageBytes, envelope.sizeBytes());
+            for (String receiverGroupId : envelope.receiverGroupIds()) {
+                addListedMessage(receiverGroupId, envelope, listingStart);
+            }
+        }
     }
 
     private void addListedMessage(String receiverGroupId, Envelope envelope, MessageSequence listingStart) {

@@ -165,7 +165,11 @@ final class TestNetwork implements OutboxHost {
     private void reportState(String groupId) {
         GroupState state = getGroup(groupId).state;
         if (state.getOutboxMessageCount() > 0) {
-            dispatcher.handleCommit(groupId, state);
+            dispatcher.handleCommit(
+                    groupId,
+                    state,
+                    getGroup(groupId).getPosition(),
+                    getGroup(groupId).log.getLast().toByteString());
         } else {
             dispatcher.stopDelivery(groupId);
         }

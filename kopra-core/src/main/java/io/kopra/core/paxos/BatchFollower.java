@@ -163,7 +163,7 @@ public final class BatchFollower {
                 onSettled.accept(proposal.replica);
             }
         }
-        proposals.releaseProposals(indexes, replicas);
+        proposals.releaseSettledProposals(indexes, settlement, replicas);
         if (proposals.getOpenIndexes() == 0) {
             receivedBatches.remove(proposals.id, batch);
         }

@@ -349,7 +349,7 @@ public final class BatchLeader {
                 settledIndexes |= Long.lowestOneBit(rest);
             }
         }
-        proposals.releaseProposals(indexes, replicas);
+        proposals.releaseSettledProposals(indexes, settlement, replicas);
         messenger.sendNoticeLazily(
                 proposals.voters, getFollowerSites(batch), new BatchNotice(proposals.id, settledIndexes, settlement));
     }

@@ -90,6 +90,14 @@ final class ProposalBatch {
         return currentVoters != null && currentVoters.getEpoch() == voters.getEpoch();
     }
 
+    /** Releases the proposals at {@code indexes}, which are open, after {@code settlement} has been applied to them. */
+    void releaseSettledProposals(long indexes, BatchNotice.Settlement settlement, ReplicaCache replicas) {
+        releaseProposals(indexes, replicas);
+        for (long rest = settlement.isStable() ? 0 : indexes; rest != 0; rest &= rest - 1) {
+            replicas.indexRetainedEntriesIfCold(getFirstProposal(rest).replica);
+        }
+    }
+
     /** Releases the open proposals among {@code indexes}. */
     void releaseProposals(long indexes, ReplicaCache replicas) {
         for (long rest = indexes & openIndexes; rest != 0; rest &= rest - 1) {

@@ -2,6 +2,7 @@ package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,26 @@ class EvictionScenarioTest {
 
     @Test
     void writesBackColdGroupAtOnceButNotAfterItsNextWrite() {
+        List<String> groupIds = createColdGroups();
+
+        assertThat(countWrittenHeaders(groupIds.subList(0, 10))).isGreaterThanOrEqualTo(10);
+        assertThat(countWrittenHeaders(groupIds.subList(0, 5))).isZero();
+        script.auditCluster();
+    }
+
+    @Test
+    void writesBackColdGroupAtOnceWhileAFullSiteIsDown() {
+        List<String> groupIds = createColdGroups();
+        Runnable heal = script.isolateSites(C);
+        script.runFor(LEASE_NANOS);
+
+        assertThat(countWrittenHeaders(groupIds)).isGreaterThanOrEqualTo(10);
+        heal.run();
+        script.auditCluster();
+    }
+
+    /** Returns ten groups that other groups have pushed out of the cache. */
+    private List<String> createColdGroups() {
         List<String> groupIds = ScriptedCluster.listGroupIds(40);
         script.createGroups(groupIds);
         for (int round = 0; round < 3; round++) {
@@ -22,10 +43,7 @@ class EvictionScenarioTest {
             script.commitWrites(A, groupIds.subList(10, 40), 1);
         }
         script.runFor(LEASE_NANOS);
-
-        assertThat(countWrittenHeaders(groupIds.subList(0, 10))).isGreaterThanOrEqualTo(10);
-        assertThat(countWrittenHeaders(groupIds.subList(0, 5))).isZero();
-        script.auditCluster();
+        return groupIds.subList(0, 10);
     }
 
     /** Writes to each group, and counts the headers that a follower writes until just after the entries are stable. */

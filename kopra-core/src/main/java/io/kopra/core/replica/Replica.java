@@ -297,12 +297,7 @@ public final class Replica {
     public static void prefetchReplicas(List<Replica> replicas) {
         long sum = 0;
         for (Replica replica : replicas) {
-            sum += replica.shard
-                    + replica.commitPosition
-                    + replica.storedStart
-                    + replica.evictionTicket
-                    + replica.pinCount
-                    + (replica.activity == null ? 0 : 1);
+            replica.prefetchFields();
         }
         for (Replica replica : replicas) {
             sum += replica.groupId.charAt(0) + (replica.heapEntries == null ? 0 : replica.heapEntries.size());
@@ -316,6 +311,12 @@ public final class Replica {
                     : 0;
         }
         CacheLines.retainLoad(sum);
+    }
+
+    /** Loads a field in each of this object's cache lines. */
+    void prefetchFields() {
+        CacheLines.retainLoad(
+                shard + commitPosition + storedStart + evictionTicket + pinCount + (activity == null ? 0 : 1));
     }
 
     private long prefetchLastEntry() {

@@ -60,12 +60,10 @@ public final class ReturnPeriods {
                         shardMap.getShards(shard).getMemberIds(site), 0)) {
             return arrival.budgetMicros();
         }
-        // The site's users are back, and their reads cross to the successor.
-        long forwardMicros = arrival.budgetClass() == BudgetClass.HOME_READ
-                ? roundTrips.getMicros(arrival.clientSite(), outageTopology.getSuccessor(arrival.homeSite()))
-                : 0;
-        return forwardMicros
-                + outageTopology.computeBudgetMicros(arrival.budgetClass(), arrival.clientSite(), arrival.homeSite());
+        // The site's users are back, and their requests cross to the successor.
+        int servingSite = outageTopology.getSuccessor(arrival.clientSite());
+        return roundTrips.getMicros(arrival.clientSite(), servingSite)
+                + outageTopology.computeBudgetMicros(arrival.budgetClass(), servingSite, arrival.homeSite());
     }
 
     List<Double> listWithinBudgetFractions() {

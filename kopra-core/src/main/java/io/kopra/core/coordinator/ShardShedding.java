@@ -8,6 +8,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.LoadReport;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
@@ -50,10 +51,12 @@ public final class ShardShedding {
     private final Topology topology;
     private final LoadMonitor monitor;
     private final LeaseHolder leases;
+    private final ShardTerms terms;
 
     private Phase phase;
     private double shedFraction;
     private Redirect redirect = Redirect.getDefaultInstance();
+    private Redirect takeoverRedirect = Redirect.getDefaultInstance();
 
     /** How long the node must have recovered before it resumes. Without its load, a slow node may look fast. */
     private long backoffNanos;
@@ -70,11 +73,17 @@ public final class ShardShedding {
 
     /** {@code isRestart} if other sites may have taken over from an earlier incarnation. */
     public ShardShedding(
-            NodeRuntime runtime, Topology topology, LoadMonitor monitor, LeaseHolder leases, boolean isRestart) {
+            NodeRuntime runtime,
+            Topology topology,
+            LoadMonitor monitor,
+            LeaseHolder leases,
+            ShardTerms terms,
+            boolean isRestart) {
         this.runtime = runtime;
         this.topology = topology;
         this.monitor = monitor;
         this.leases = leases;
+        this.terms = terms;
         earliestShedNanos =
                 runtime.getNowNanos() + WARM_UP_LEASES * runtime.intervals().leaseNanos();
         phase = isRestart ? Phase.SHEDDING : Phase.SERVING;
@@ -92,7 +101,7 @@ public final class ShardShedding {
 
     /** Returns what this node's clients should send to another site. */
     public Redirect getRedirect() {
-        return redirect;
+        return takeoverRedirect.getShardCount() > redirect.getShardCount() ? takeoverRedirect : redirect;
     }
 
     /** Returns how many of its own shards this node sheds. */
@@ -122,9 +131,30 @@ public final class ShardShedding {
             updateRedirect(successorSite);
             leases.setDecliningGrants(phase == Phase.SHEDDING);
         }
+        takeoverRedirect = computeTakeoverRedirect();
         if (isReportDue) {
             monitor.sendReports(redirect.getShardCount());
         }
+    }
+
+    /**
+     * Returns the last shards whose terms this node has yet to take back, as after an outage. Forwarding their requests
+     * would load this node while it catches up, and costs the successor more than serving the clients (journal/log-stream.md).
+     */
+    private Redirect computeTakeoverRedirect() {
+        int shardCount = topology.getShardMap().getShardsCount();
+        Redirect.Builder builder = Redirect.newBuilder();
+        for (int shard = shardCount - 1; shard >= 0; shard--) {
+            VoterSet voters = topology.findVotersIfVoting(shard);
+            if (voters != null) {
+                Peer holder = voters.findPeer(terms.getHolderSite(shard, topology.getSite()));
+                if (holder == null || holder.isSuspected()) {
+                    break;
+                }
+                builder.setShardCount(shardCount - shard).setSite(topology.getSiteName(holder.getSite()));
+            }
+        }
+        return builder.build();
     }
 
     private void updatePhase(LoadReport own, List<Peer> successors) {

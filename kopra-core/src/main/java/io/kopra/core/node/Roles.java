@@ -174,7 +174,7 @@ final class Roles {
                 peerRecords,
                 backlog);
         loadMonitor = new LoadMonitor(runtime, topology, messenger, batches::getSyncWaitNanos);
-        shedding = new ShardShedding(runtime, topology, loadMonitor, leases, localVoter.incarnation() > 1);
+        shedding = new ShardShedding(runtime, topology, loadMonitor, leases, terms, localVoter.incarnation() > 1);
         takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor, shedding);
 
         retention = new Retention(runtime, localVoter, groupMessenger, batches, replicaLog, changeLog);

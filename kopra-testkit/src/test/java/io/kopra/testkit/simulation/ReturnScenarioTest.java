@@ -12,10 +12,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.Shards;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.workload.Action;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +97,12 @@ class ReturnScenarioTest {
                 .isEqualTo(listGroups(false));
         assertThat(script.getCounter(A, "elections")).isEqualTo(electionCount);
         assertThat(script.getCounter(A, "fetches")).isZero();
+        List<Redirect> redirects = new ArrayList<>();
+        script.getMachine(A).runOnNode(node -> redirects.add(node.getRedirect()));
+        script.runUntil(() -> !redirects.isEmpty());
+        assertThat(redirects)
+                .containsExactly(
+                        Redirect.newBuilder().setShardCount(1).setSite("c").build());
         assertThat(script.readCount(listGroups(true).getFirst(), A)).isEqualTo(3);
         script.auditCluster();
     }

@@ -111,8 +111,7 @@ public final class BackupCreator {
     private BackupManifest startBackup(boolean isFull) {
         ShardMap shardMap = control.fetchCurrentMap();
         List<String> finishedIds = repository.listFinishedIds();
-        BackupManifest.Builder manifest =
-                createManifest(shardMap).setShardsPerPartition(new PartitionLister(control).chooseShardsPerPartition());
+        BackupManifest.Builder manifest = createManifest(shardMap).setShardsPerPartition(Integer.MAX_VALUE);
         for (String backupId : repository.listStartedIds().reversed()) {
             BackupManifest earlier = repository.readStartedManifest(backupId);
             boolean isFinished = finishedIds.contains(backupId);
@@ -141,6 +140,9 @@ public final class BackupCreator {
                         .getBackup()
                         .getCutEpoch());
         try {
+            manifest.setShardsPerPartition(Math.min(
+                    manifest.getShardsPerPartition(),
+                    new PartitionLister(control).chooseShardsPerPartition(PartitionExecutor.LISTING)));
             repository.startBackup(manifest.build());
         } catch (RuntimeException exception) {
             endCut(manifest.build());
@@ -206,7 +208,8 @@ public final class BackupCreator {
         Partitions.visitPartitions(
                 "Releasing",
                 Partition.listPartitions(
-                        shardMap.getShardsCount(), new PartitionLister(control).chooseShardsPerPartition()),
+                        shardMap.getShardsCount(),
+                        new PartitionLister(control).chooseShardsPerPartition(PartitionExecutor.LISTING)),
                 runner,
                 progressPrinter,
                 partition -> runner.runPartitionTask(

@@ -190,7 +190,7 @@ public record BackupRestorer(
                 stepName,
                 Partition.listPartitions(
                         control.getShardMap().getShardsCount(),
-                        new PartitionLister(control).chooseShardsPerPartition()),
+                        new PartitionLister(control).chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance())),
                 runner,
                 progressPrinter,
                 partition -> visitor.accept(new PartitionLister(control)

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  */
 public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
     /** A cut starts and ends with a map, so what a voter held when it had that map is enough. */
-    private static final ListGroupsRequest LISTING =
+    static final ListGroupsRequest LISTING =
             ListGroupsRequest.newBuilder().setOmitsChangesSinceMap(true).build();
 
     /** The task's listings come from voters that have {@code shardMap}. */

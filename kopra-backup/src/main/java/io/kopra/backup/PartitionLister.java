@@ -22,10 +22,9 @@ import java.util.concurrent.LinkedBlockingQueue;
  * merged. Each of those voters has the map of {@code control}, so any later commit reaches a voter that has it.
  */
 record PartitionLister(ClusterControl control) {
-    /** Lists one shard, to estimate the number of groups. */
-    int chooseShardsPerPartition() {
-        int groupCount = listGroups(new Partition(0, 0, 1), ListGroupsRequest.getDefaultInstance())
-                .size();
+    /** Lists one shard with {@code template}, to estimate the number of groups. */
+    int chooseShardsPerPartition(ListGroupsRequest template) {
+        int groupCount = listGroups(new Partition(0, 0, 1), template).size();
         return Partition.chooseShardsPerPartition(control.getShardMap(), groupCount);
     }
 

@@ -72,8 +72,14 @@ public final class TaskExecutor {
                     TaskExecutor::countPermits,
                     entry -> verifyGroup(repositorySource.get(), entry));
         }
-        GroupClient client = new GroupClient(
-                clientSource.get(), Duration.ofMillis(task.getRequestTimeoutMillis()), this::awaitBandwidth);
+        GroupClient client =
+                new GroupClient(clientSource.get(), Duration.ofMillis(task.getRequestTimeoutMillis()), byteCount -> {
+                    awaitBandwidth(byteCount);
+                    // A restore is urgent, and its own large commits would count as slow live traffic.
+                    if (!task.hasRestore()) {
+                        host.awaitBandwidth(byteCount);
+                    }
+                });
         return switch (task.getKindCase()) {
             case COPY -> copyGroups(task.getCopy(), client, repositorySource.get());
             case RESTORE ->
@@ -90,7 +96,6 @@ public final class TaskExecutor {
 
     private void awaitBandwidth(int byteCount) {
         byteLimiter.acquire(Math.max(1, byteCount));
-        host.awaitBandwidth(byteCount);
     }
 
     private BackupTaskResult copyGroups(CopyGroups copy, GroupClient client, Repository repository) {
@@ -153,6 +158,7 @@ public final class TaskExecutor {
 
     /** Any entry deletes the before-images of an ended backup. */
     private static BackupTaskResult releaseGroup(GroupClient client, GroupEntry entry) {
+        client.awaitBandwidth(0);
         client.appendEmptyEntry(entry.getGroupId());
         return BackupTaskResult.getDefaultInstance();
     }

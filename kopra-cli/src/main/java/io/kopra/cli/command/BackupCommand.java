@@ -111,7 +111,7 @@ public final class BackupCommand {
                             ? options.repository.openRepository()
                             : new Repository(ZipStore.createFile(options.file))) {
                 ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
-                TaskRunner runner = options.createClusterRunner(repository, client, control, terminal);
+                TaskRunner runner = options.createClusterRunner(repository, client, control, 0, terminal);
                 BackupCreator creator = new BackupCreator(control, repository, runner, terminal::printProgress);
                 BackupManifest manifest = groupId == null
                         ? creator.copyCluster(isFull, /* isResumable= */ options.file == null)

@@ -27,7 +27,6 @@ import picocli.CommandLine.Parameters;
 /** The options of the commands that move the data of a backup, which is in a file or a repository, as a picocli mixin. */
 final class BackupOptions {
     private static final long BYTES_PER_MEGABYTE = 1_000_000;
-    private static final int DEFAULT_NODE_MEGABYTES_PER_SECOND = 100;
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -42,7 +41,8 @@ final class BackupOptions {
     @Option(
             names = "--rate",
             paramLabel = "MB",
-            description = "Uncompressed megabytes a second, for each node or for the file. Default: 100 for each node.")
+            description =
+                    "The most uncompressed megabytes a second, for each node or for the file. Default: 100 for each node in a restore, and otherwise no limit.")
     @Nullable
     Integer megabytesPerSecond;
 
@@ -71,13 +71,18 @@ final class BackupOptions {
         return TaskRunner.createLocalRunner(createTemplate(0).build(), () -> opened, clientSource);
     }
 
-    /** Nodes move the data of a repository, and this process that of a file. */
-    TaskRunner createClusterRunner(Repository opened, KopraClient client, ClusterControl control, Terminal terminal) {
+    /** Nodes move the data of a repository, and this process that of a file. A default rate of 0 is no limit. */
+    TaskRunner createClusterRunner(
+            Repository opened,
+            KopraClient client,
+            ClusterControl control,
+            int defaultNodeMegabytesPerSecond,
+            Terminal terminal) {
         if (file != null) {
             return createLocalRunner(opened, () -> client);
         }
         BackupTask.Builder template =
-                createTemplate(DEFAULT_NODE_MEGABYTES_PER_SECOND).setLocation(repository.parseLocation());
+                createTemplate(defaultNodeMegabytesPerSecond).setLocation(repository.parseLocation());
         return new NodeTaskRunner(control, template.build(), new NodeTaskRunner.NodeUsages(), terminal::printProgress);
     }
 

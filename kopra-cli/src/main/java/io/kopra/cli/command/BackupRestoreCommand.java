@@ -29,6 +29,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "restore", description = "Return one group, or the whole cluster, to a backup.")
 final class BackupRestoreCommand implements KopraCommand {
+    private static final int DEFAULT_NODE_MEGABYTES_PER_SECOND = 100;
+
     @Mixin
     BackupOptions options = new BackupOptions();
 
@@ -79,7 +81,8 @@ final class BackupRestoreCommand implements KopraCommand {
             Backup backup = repository.openBackup(backupId);
             ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
             TaskRunner runner = restoresAll
-                    ? options.createClusterRunner(repository, client, control, terminal)
+                    ? options.createClusterRunner(
+                            repository, client, control, DEFAULT_NODE_MEGABYTES_PER_SECOND, terminal)
                     : options.createLocalRunner(repository, () -> client);
             BackupRestorer restorer = new BackupRestorer(control, client, backup, runner, terminal::printProgress);
             terminal.printProgress("If this run stops, continue it with --resume %016x".formatted(runId));

@@ -15,10 +15,16 @@ public final class BulkPacer {
     /** Transfers get this rate however slow live traffic is, so that a rebuild ends. */
     static final double MIN_BYTES_PER_SECOND = 16e6;
 
-    static final double INITIAL_BYTES_PER_SECOND = 64e6;
+    static final double INITIAL_BYTES_PER_SECOND = 48e6;
 
-    private static final double MAX_INCREASE = 0.2;
-    private static final double DECREASE_FACTOR = 0.8;
+    /** After so many ticks without a transfer, the rate says little about the current load. */
+    private static final int MAX_IDLE_TICKS = 150;
+
+    /** For each tick until live traffic first slows down. The signal lags, so this step overshoots. */
+    private static final double SLOW_START_INCREASE = 0.15;
+
+    private static final double STEADY_INCREASE = 0.03;
+    private static final double MIN_FACTOR = 0.6;
 
     /** A backup or a rebuild lasts for hours, so it may delay this many times fewer writes than a catch-up. */
     private static final double PRESSURE_WEIGHT = 4;
@@ -34,6 +40,8 @@ public final class BulkPacer {
     private double creditBytes;
     private long creditNanos;
     private boolean isScheduled;
+    private boolean isInSlowStart = true;
+    private int idleTickCount;
 
     // Of the current tick.
     private boolean hasReachedLimit;
@@ -78,14 +86,19 @@ public final class BulkPacer {
     /** Called once per tick, with {@link LiveLatency#pollPressure}. */
     public void updateRate(DoubleSupplier pressure) {
         if (grantedBytes == 0 && !hasReachedLimit) {
-            // The rate that suited an earlier load says little about the next one.
-            bytesPerSecond += (INITIAL_BYTES_PER_SECOND - bytesPerSecond) / 32;
+            if (++idleTickCount == MAX_IDLE_TICKS) {
+                bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+                isInSlowStart = true;
+            }
             return;
         }
-        double factor = 1 + MAX_INCREASE * (1 - PRESSURE_WEIGHT * pressure.getAsDouble());
-        bytesPerSecond = Math.max(
-                MIN_BYTES_PER_SECOND,
-                bytesPerSecond * Math.clamp(factor, DECREASE_FACTOR, hasReachedLimit ? 1 + MAX_INCREASE : 1));
+        double headroom = 1 - PRESSURE_WEIGHT * pressure.getAsDouble();
+        isInSlowStart &= headroom > 0;
+        double factor = 1 + headroom * (isInSlowStart ? SLOW_START_INCREASE : STEADY_INCREASE);
+        if (hasReachedLimit || factor < 1) {
+            bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * Math.max(MIN_FACTOR, factor));
+        }
+        idleTickCount = 0;
         hasReachedLimit = false;
         grantedBytes = 0;
     }

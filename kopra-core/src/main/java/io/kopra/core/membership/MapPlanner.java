@@ -13,8 +13,14 @@ import java.util.stream.IntStream;
 
 /** Computes the controller's next shard map from the current one and what it has observed. It performs no I/O. */
 final class MapPlanner {
-    /** A shard tolerates one failure less while it moves, so planned moves take this share of a site at a time. */
+    /** A shard tolerates one failure less while it moves, so planned moves take at most this share of a site at a time. */
     private static final int MOVING_SHARD_DIVISOR = 16;
+
+    /** A site's requests to a moving shard go to other sites, so they also take only this share of one node's shards. */
+    private static final int NODE_SHARE_DIVISOR = 32;
+
+    /** Enough to keep several nodes of a large site busy. */
+    private static final int MIN_MOVING_SHARDS = 16;
 
     private final ShardMap shardMap;
     private final Observations observations;
@@ -126,7 +132,11 @@ final class MapPlanner {
         long movingCount = IntStream.range(0, shardMap.getShardsCount())
                 .filter(index -> SiteSets.contains(editor.getShard(index).getJoiningSites(), site))
                 .count();
-        int maxMovingCount = Math.ceilDiv(shardMap.getShardsCount(), MOVING_SHARD_DIVISOR);
+        int maxMovingCount = Math.min(
+                Math.ceilDiv(shardMap.getShardsCount(), MOVING_SHARD_DIVISOR),
+                Math.max(
+                        MIN_MOVING_SHARDS,
+                        shardMap.getShardsCount() / Math.max(1, owners.size()) / NODE_SHARE_DIVISOR));
         for (Member owner : owners) {
             int ownerId = owner.getMemberId();
             for (int index = owner.getFirstShard(); index < owner.getFirstShard() + owner.getShardCount(); index++) {

@@ -24,8 +24,8 @@ public final class NodeTaskHost implements TaskHost {
     /** Smaller amounts are collected, so that a group of a few rows costs no further event. */
     private static final int MIN_ACQUIRED_BYTES = 128 << 10;
 
-    /** A chunk of few bytes still costs a current read and an event. */
-    private static final int CHUNK_OVERHEAD_BYTES = 8 << 10;
+    /** The requests for a group of a few rows take as much CPU time as copying this many bytes. */
+    private static final int MIN_CHARGED_BYTES = 32 << 10;
 
     private final Reactor reactor;
     private final Node node;
@@ -59,7 +59,7 @@ public final class NodeTaskHost implements TaskHost {
 
     @Override
     public void awaitBandwidth(int byteCount) {
-        if (unacquiredBytes.addAndGet((long) byteCount + CHUNK_OVERHEAD_BYTES) >= MIN_ACQUIRED_BYTES) {
+        if (unacquiredBytes.addAndGet(Math.max(byteCount, MIN_CHARGED_BYTES)) >= MIN_ACQUIRED_BYTES) {
             long acquiredBytes = unacquiredBytes.getAndSet(0);
             CompletableFuture<Boolean> granted = new CompletableFuture<>();
             reactor.submitEvent(

@@ -92,6 +92,21 @@ class MembershipScenarioTest {
     }
 
     @Test
+    void newMemberLeadsTheGroupsOfTheFormerOneWithoutAnElection() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        replaceNode(A);
+        script.awaitSettledMembers();
+        script.runFor(2 * LEASE_NANOS);
+        Runnable deliverPrepares = script.dropMessages(sent -> sent.message().hasPrepare());
+
+        script.commitWrite(A);
+
+        deliverPrepares.run();
+        script.auditCluster();
+    }
+
+    @Test
     void moveKeepsHalfAcceptedPositionsAndUndeliveredMessagesAndRefusesTheOldLeader() {
         String receiverId = "receiver";
         script.createGroups(List.of(receiverId));

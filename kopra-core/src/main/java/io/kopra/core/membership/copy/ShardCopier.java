@@ -10,6 +10,7 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
@@ -45,8 +46,8 @@ public final class ShardCopier {
     private static final int MIN_CHUNK_BYTES = 128;
     private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-    /** A source drops frames when it has queued more than this for one peer. */
-    private static final long MAX_BYTES_PER_SOURCE = 16 << 20;
+    /** A link drops frames when 16 MiB are queued, and large live entries share the bulk lane. */
+    private static final long MAX_BYTES_PER_SOURCE = 12 << 20;
 
     /**
      * A shard whose data is here, and that waits for its change lists to be stored and for older leases to end.
@@ -205,6 +206,10 @@ public final class ShardCopier {
     void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
         copies.remove(shard);
         terms.renewHeldTerms(shard);
+        // In term 0 a member continues only its own rounds, so each group of the former member would need an election.
+        if (terms.getTerm(shard, topology.getSite()) == 0) {
+            terms.raiseTerm(shard, topology.getSite(), Ballots.TERM_ROTATION);
+        }
         terms.saveTerms();
         ConfirmedCountdown leaseWait = clocks.createCountdown();
         leaseWait.restartCountdown(maxLeaseNanos);

@@ -14,7 +14,6 @@ import io.kopra.core.proto.GroupState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Reads what a {@link FieldWriter} wrote. TLS or a checksum has verified the bytes, so malformed ones are a bug. */
 public final class FieldReader {
@@ -52,9 +51,11 @@ public final class FieldReader {
 
     public List<Integer> readInts() {
         int count = readInt();
-        return count == 0
-                ? List.of()
-                : Stream.generate(this::readInt).limit(count).toList();
+        List<Integer> values = new ArrayList<>();
+        while (values.size() < count) {
+            values.add(readInt());
+        }
+        return values;
     }
 
     public boolean readBoolean() {

@@ -33,11 +33,11 @@ public final class RequestQueue {
 
     private static final RequestError QUEUE_FULL = KopraException.createNodeOverloadError(
             "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
-    /** A request that has waited this long for the event loop is refused, which costs far less than serving it. */
-    public static final long MAX_QUEUED_NANOS = Duration.ofMillis(250).toNanos();
+    /** A request that has waited this long for the event loop is refused; see {@link QueueDelayLimit}. */
+    public static final long MAX_QUEUED_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private static final RequestError QUEUE_SLOW = KopraException.createNodeOverloadError(
-            "The request waited over " + MAX_QUEUED_NANOS / 1_000_000 + " ms in the node's queue");
+    private static final RequestError QUEUE_SLOW =
+            KopraException.createNodeOverloadError("The request waited too long in the node's queue");
 
     private static final long BACKLOG_NANOS = Duration.ofMillis(100).toNanos();
     private static final RequestError UNREAD =
@@ -54,7 +54,7 @@ public final class RequestQueue {
     /** Has a limit of its own, so that large requests cannot cause the refusal of small ones. */
     private final AtomicLong liveQueuedBytes = new AtomicLong();
 
-    private final LongSupplier maxQueuedNanos;
+    private final QueueDelayLimit delayLimit;
     private volatile boolean isDraining;
 
     /** How long the last request from an I/O thread waited for the event loop. */
@@ -66,7 +66,7 @@ public final class RequestQueue {
     private @Nullable CountDownLatch drainedLatch;
 
     public RequestQueue(Reactor reactor, CallHandler callHandler, RequestMetrics metrics, LongSupplier maxQueuedNanos) {
-        this.maxQueuedNanos = maxQueuedNanos;
+        delayLimit = new QueueDelayLimit(maxQueuedNanos);
         this.reactor = reactor;
         this.callHandler = callHandler;
 
@@ -195,8 +195,7 @@ public final class RequestQueue {
                 if (!isOnLoop) {
                     lastWaitNanos = waitNanos;
                 }
-                if (waitNanos < maxQueuedNanos.getAsLong()) {
-
+                if (delayLimit.admitRequests(waitNanos, queuedNanos + waitNanos)) {
                     callHandler.prefetchCalls(eventCalls);
                     eventCalls.forEach(this::runCall);
                     serveReads(caller, eventReads);

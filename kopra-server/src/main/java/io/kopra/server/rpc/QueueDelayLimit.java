@@ -1,0 +1,39 @@
+package io.kopra.server.rpc;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Decides which requests have waited too long for the event loop. The backlog of a failover or a pause drains soonest if
+ * none of it is refused, because refusals make clients send less. A lasting overload gets a quarter of the limit, so that
+ * little is left to drain when it ends (journal/overload.md). Used only on the event loop.
+ */
+final class QueueDelayLimit {
+    private static final int OVERLOAD_LIMIT_DIVISOR = 4;
+
+    /** A backlog is an overload once it has lasted for this multiple of the limit. */
+    private static final int MAX_BACKLOG_LIMITS = 3;
+
+    private final LongSupplier maxWaitNanos;
+    private boolean hasHadBacklog;
+    private long backlogStartNanos;
+    private long lastLongWaitNanos;
+
+    QueueDelayLimit(LongSupplier maxWaitNanos) {
+        this.maxWaitNanos = maxWaitNanos;
+    }
+
+    /** Records that requests have waited for {@code waitNanos}, and returns whether they may still be executed. */
+    boolean admitRequests(long waitNanos, long nowNanos) {
+        long limitNanos = maxWaitNanos.getAsLong();
+        if (waitNanos < limitNanos / OVERLOAD_LIMIT_DIVISOR) {
+            return true;
+        }
+        // Sockets take turns, so a short wait of one client does not show that the backlog has ended.
+        if (!hasHadBacklog || nowNanos - lastLongWaitNanos > limitNanos) {
+            hasHadBacklog = true;
+            backlogStartNanos = nowNanos;
+        }
+        lastLongWaitNanos = nowNanos;
+        return waitNanos < limitNanos && (nowNanos - backlogStartNanos) / MAX_BACKLOG_LIMITS < limitNanos;
+    }
+}

@@ -1,7 +1,5 @@
 package io.kopra.core.environment;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +13,10 @@ public final class CacheLines {
     /** The first element of a large {@code long[]} that starts a line, because the array's header of 16 bytes starts one. */
     public static final int FIRST_ALIGNED_LONG = 6;
 
-    private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Object[].class);
-
     /** Nearly never written, so that threads do not share a modified line. */
     private static long improbableValue = Long.MIN_VALUE + 1;
+
+    private static Object improbableObject = new Object();
 
     private CacheLines() {}
 
@@ -33,11 +31,14 @@ public final class CacheLines {
     }
 
     /** Loads a reference, but not the object that it refers to. */
+    @SuppressWarnings("ReferenceEquality")
     public static void loadElement(@Nullable Object[] array, int index) {
-        Object _ = ELEMENT.getOpaque(array, index);
+        if (array[index] == improbableObject) {
+            improbableObject = new Object();
+        }
     }
 
-    /** Keeps the compiler from removing the loads that {@code value} was computed from. */
+    /** Keeps the compiler from removing the loads that {@code value} was computed from. It would remove even opaque ones. */
     public static void retainLoad(long value) {
         if (value == improbableValue) {
             improbableValue++;

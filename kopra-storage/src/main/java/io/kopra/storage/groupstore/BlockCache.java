@@ -30,6 +30,9 @@ final class BlockCache implements AutoCloseable {
 
     private static final double MAX_LIVE_FRACTION = 0.85;
 
+    /** Lower, because the end of each checkpoint removes many entries. */
+    private static final double FULL_FRACTION = 0.7;
+
     /** Bounds the work of one insertion. */
     private static final int MAX_RECYCLED_CHUNKS = 8;
 
@@ -40,7 +43,8 @@ final class BlockCache implements AutoCloseable {
     private static final int LENGTH_FIELD = 8;
     private static final int IS_LIVE_FIELD = 12;
     private static final int CREDITS_FIELD = 13;
-    private static final int HEADER_BYTES = 14;
+    private static final int WAS_USED_FIELD = 14;
+    private static final int HEADER_BYTES = 15;
 
     /** A slot is 0, or a nonzero tag of the key's hash above the entry's location, its offset in all blocks together. */
     private static final int LOCATION_BITS = 44;
@@ -99,8 +103,10 @@ final class BlockCache implements AutoCloseable {
                     && buffer.getLong(offset + KEY_FIELD) == key) {
                 int sizeBytes = buffer.getInt(offset + LENGTH_FIELD);
                 int credits = buffer.get(offset + CREDITS_FIELD);
-                if (isUse && credits < MAX_CREDITS) {
-                    buffer.put(offset + CREDITS_FIELD, (byte) Math.max(credits + 1, computeCredits(sizeBytes)));
+                if (isUse && (credits < MAX_CREDITS || buffer.get(offset + WAS_USED_FIELD) == 0)) {
+                    buffer.put(offset + CREDITS_FIELD, (byte)
+                                    Math.clamp(credits + 1L, computeCredits(sizeBytes), MAX_CREDITS))
+                            .put(offset + WAS_USED_FIELD, (byte) 1);
                 }
                 return new PinnedBytes(buffer, offset + HEADER_BYTES, sizeBytes, pinCounts, chunkIndex);
             }
@@ -114,9 +120,15 @@ final class BlockCache implements AutoCloseable {
         return findLikelySlot(key) != 0;
     }
 
+    /** Returns whether {@code key} has an entry that a lookup has used. The answer is a hint, since the entry is not pinned. */
+    boolean wasUsed(long key) {
+        long slot = findLikelySlot(key);
+        return slot != 0 && getBuffer(slot).get(getOffset(slot) + WAS_USED_FIELD) != 0;
+    }
+
     /** Starts the first cache miss of any operation on {@code key}. */
     void prefetchBucket(long key) {
-        long _ = slots.getOpaque(getFirstSlot(mixKey(key)));
+        CacheLines.retainLoad(slots.getPlain(getFirstSlot(mixKey(key))));
     }
 
     /** Overlaps the cache misses of finding the first {@code keyCount} of {@code keys}, and of reading their first bytes. */
@@ -127,7 +139,7 @@ final class BlockCache implements AutoCloseable {
         for (int index = 0; index < keyCount; index++) {
             long slot = findLikelySlot(keys[index]);
             if (slot != 0) {
-                int _ = pinCounts.getOpaque(getChunkIndex(slot));
+                CacheLines.retainLoad(pinCounts.getPlain(getChunkIndex(slot)));
                 CacheLines.loadRange(getBuffer(slot), getOffset(slot), PREFETCHED_BYTES);
             }
         }
@@ -148,6 +160,7 @@ final class BlockCache implements AutoCloseable {
                 .putInt(offset + LENGTH_FIELD, sizeBytes)
                 .put(offset + IS_LIVE_FIELD, (byte) 1)
                 .put(offset + CREDITS_FIELD, (byte) computeCredits(sizeBytes))
+                .put(offset + WAS_USED_FIELD, (byte) 0)
                 .put(offset + HEADER_BYTES, content, 0, sizeBytes);
         usedBytes[currentChunkIndex] += entryBytes;
         liveBytes += entryBytes;
@@ -157,6 +170,11 @@ final class BlockCache implements AutoCloseable {
     /** Returns whether the cache is well below the size at which it evicts. */
     synchronized boolean hasSpareRoom() {
         return liveBytes < getCapacityBytes() / 2;
+    }
+
+    /** Returns whether the cache evicts entries, or is about to. */
+    synchronized boolean isFull() {
+        return liveBytes >= FULL_FRACTION * getCapacityBytes();
     }
 
     synchronized void removeEntry(long key) {

@@ -97,7 +97,7 @@ final class GroupWriter {
         }
         List<PageRef> mergedDeltas = isFold ? deltas : deltas.subList(0, mergedCount);
 
-        writer.startGroup(group, writes != null);
+        writer.startGroup(group, writes != null, root);
         retainedWeight = 0;
         try (MergeCursor changes = new MergeCursor(writes == null ? List.of() : List.of(writes), false)) {
             for (PageRef delta : mergedDeltas) {

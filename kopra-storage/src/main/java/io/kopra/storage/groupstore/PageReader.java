@@ -9,20 +9,23 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pages through the cache. Any thread may call it. */
+/** Reads pages through the cache. Any thread may call it. A cache entry is a page's content, or its compressed record if it is shorter than that. */
 record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener) {
     /** Returns the page, which the caller closes. */
     Page readPage(PageRef ref, Access access) {
         PinnedBytes cached = cache.findEntry(ref.address(), access != Access.CHECKPOINT);
-        if (cached != null) {
+        if (cached != null && cached.sizeBytes() == ref.pageBytes()) {
             Page page = new Page(cached);
             page.prefetchKeys();
             return page;
         }
-        if (access == Access.CACHE_ONLY) {
-            throw CacheMissException.INSTANCE;
+        byte[] content;
+        try (cached) {
+            if (access == Access.CACHE_ONLY) {
+                throw CacheMissException.INSTANCE;
+            }
+            content = loadContent(ref, cached);
         }
-        byte[] content = loadContent(ref);
         if (access == Access.BLOCKING) {
             cache.putEntry(ref.address(), content, content.length);
         }
@@ -81,9 +84,15 @@ record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> fai
         return content;
     }
 
-    private byte[] loadContent(PageRef ref) {
+    private byte[] loadContent(PageRef ref, @Nullable PinnedBytes cachedRecord) {
         RuntimeException failure;
         try {
+            if (cachedRecord != null) {
+                return RecordCodec.decodeRecord(
+                        ByteBuffer.wrap(
+                                Keys.copyBytes(cachedRecord.buffer(), cachedRecord.offset(), cachedRecord.sizeBytes())),
+                        ref.address());
+            }
             return decodePage(segments.getSegment(ref).readRecord(ref.getOffset(), ref.storedBytes()), ref);
         } catch (IOException e) {
             failure = new UncheckedIOException("Cannot read " + Segment.formatName(ref.getSegmentNumber()), e);

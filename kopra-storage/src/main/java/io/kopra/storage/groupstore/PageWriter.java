@@ -15,6 +15,8 @@ final class PageWriter {
     private final LongStream.Builder obsoleteAddresses = LongStream.builder();
     private GroupKey group = new GroupKey(Keys.EMPTY);
     private boolean isGroupActive;
+    private boolean cachesRecords;
+    private boolean cachesLeaves;
     private byte[] content = Keys.EMPTY;
     private int contentBytes;
 
@@ -24,9 +26,22 @@ final class PageWriter {
     }
 
     /** Names the owner of the next pages. A group {@code isActive} if it was written since the last checkpoint. */
-    void startGroup(GroupKey nextGroup, boolean isActive) {
+    void startGroup(GroupKey nextGroup, boolean isActive, GroupRoot root) {
         group = nextGroup;
         isGroupActive = isActive;
+        cachesLeaves = true;
+        // At a follower only later checkpoints read the pages, and they can afford to decompress them.
+        PageRef newestPage =
+                root.deltas().isEmpty() ? root.tree() : root.deltas().getFirst();
+        cachesRecords = isActive
+                && newestPage != null
+                && reader.cache().isFull()
+                && !reader.cache().wasUsed(newestPage.address());
+    }
+
+    /** Names the leaf that the next leaves replace. If the cache has evicted it, it would evict those unread too. */
+    void startLeaf(PageRef replacedLeaf) {
+        cachesLeaves = reader.cache().mayContain(replacedLeaf.address());
     }
 
     /** Returns the buffer to fill before {@link #finishPage}. */
@@ -44,8 +59,13 @@ final class PageWriter {
         ByteBuffer record = codec.encodeRecord(content, contentBytes);
         SegmentWriter segments = isDelta && isGroupActive ? output.deltaSegments() : output.treeSegments();
         long address = segments.appendPage(record, group, isDelta ? null : firstKey);
-        if (isGroupActive && (!isSplitOff || reader.cache().hasSpareRoom())) {
-            reader.cache().putEntry(address, content, contentBytes);
+        boolean isNeededSoon = !isSplitOff && (level != 0 || cachesLeaves);
+        if (isGroupActive && (isNeededSoon || reader.cache().hasSpareRoom())) {
+            if (cachesRecords && record.limit() < contentBytes) {
+                reader.cache().putEntry(address, Keys.copyBytes(record, 0, record.limit()), record.limit());
+            } else {
+                reader.cache().putEntry(address, content, contentBytes);
+            }
         }
         return new PageRef(address, record.limit(), contentBytes, level, count);
     }

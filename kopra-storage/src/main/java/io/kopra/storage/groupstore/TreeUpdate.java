@@ -82,6 +82,7 @@ final class TreeUpdate {
     private void rewritePage(PageRef ref, byte @Nullable [] end) throws IOException {
         try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
             if (ref.level() == 0) {
+                writer.startLeaf(ref);
                 mergeLeaf(page, end);
             } else {
                 updateChildren(ref, page, end);

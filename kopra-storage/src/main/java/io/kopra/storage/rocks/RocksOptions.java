@@ -117,9 +117,7 @@ final class RocksOptions implements AutoCloseable {
 
     private ColumnFamilyOptions createTableOptions(IndexTable table) {
         ColumnFamilyOptions options = switch (table) {
-            case GROUPS -> createUniversalOptions();
-            // Headers are rewritten with every commit and mostly read from the header cache, so they merge lazily.
-            case HEADERS -> createUniversalOptions().setLevel0FileNumCompactionTrigger(10);
+            case GROUPS, HEADERS -> createUniversalOptions();
             case ENTRIES, METADATA, SEGMENTS -> createDeleteHeavyOptions();
         };
         options.setTableFormatConfig(createTableFormat())
@@ -147,7 +145,8 @@ final class RocksOptions implements AutoCloseable {
                         "memtable_insert_with_hint_prefix_extractor",
                         "capped:1"))
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                .setLevel0FileNumCompactionTrigger(4)
+                // Roots and headers are rewritten with every commit and mostly read from caches, so they merge lazily.
+                .setLevel0FileNumCompactionTrigger(10)
                 .setLevel0SlowdownWritesTrigger(38)
                 .setLevel0StopWritesTrigger(48);
     }

@@ -8,7 +8,7 @@ snapshots or range deletes, and kept its page table in memory. This entry supers
 
 **Result.** On `mail`, the store and the workers take 63% of the CPU that they did. The aim was 60%, and 47% in the store's own
 benchmark beyond memory, where it takes 77%. Two data sets cost more than on RocksDB. It stays because it also lets the event loop
-serve scans, returns space, erases, and runs in the simulator.
+serve scans, returns space, erases, and runs in the simulator. [store-writes.md](store-writes.md) has the later work and figures.
 
 ## Recovery: options, by reasoning only
 

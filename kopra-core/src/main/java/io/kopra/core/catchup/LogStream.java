@@ -1,6 +1,7 @@
 package io.kopra.core.catchup;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Standby;
 import io.kopra.core.cluster.Topology;
@@ -34,6 +35,9 @@ public final class LogStream {
     /** After so many consecutive timeouts, a slice is left to the repair of single groups. */
     private static final int MAX_TIMEOUT_COUNT = 3;
 
+    /** While the peers' event loops are below this, they and this node have the capacity to repair groups on demand. */
+    private static final int LIGHT_LOAD_CPU_PERCENT = 50;
+
     /** The progress through one slice, which has one page in flight at a time. */
     private static final class Transfer {
         final ShardSlice slice;
@@ -59,6 +63,7 @@ public final class LogStream {
     private final Topology topology;
     private final ShardTerms terms;
     private final Standby standby;
+    private final LoadMonitor loadMonitor;
     private final RepairPacer pacer;
     private final CatchUpQueries queries;
     private final LogPageApplier applier;
@@ -72,6 +77,7 @@ public final class LogStream {
             new PriorityQueue<>(Comparator.comparingInt(transfer -> transfer.slice.firstShard()));
 
     private long standbyStartCount;
+    private long startNanos;
     private long shardMapVersion;
     private int nextShard;
     private int transferCount;
@@ -87,6 +93,7 @@ public final class LogStream {
             NodeRuntime runtime,
             LocalVoter localVoter,
             Standby standby,
+            LoadMonitor loadMonitor,
             RepairPacer pacer,
             CatchUpQueries queries,
             LogPageApplier applier) {
@@ -94,16 +101,23 @@ public final class LogStream {
         this.topology = localVoter.topology();
         this.terms = localVoter.terms();
         this.standby = standby;
+        this.loadMonitor = loadMonitor;
         this.pacer = pacer;
         this.queries = queries;
         this.applier = applier;
+        nextShard = topology.getShardMap().getShardsCount();
         // A page ends after the entry that fills it, so it can have twice this size.
         maxPageBytes =
                 (int) Math.min(MAX_PAGE_BYTES, runtime.settings().capacity().maxBufferedBytes() / (2 * MAX_WINDOW));
     }
 
     boolean isRunning() {
-        return standby.getShardCount() > 0;
+        return standbyStartCount != standby.getStartCount()
+                || getFirstLaggingShard() < topology.getShardMap().getShardsCount();
+    }
+
+    private int getFirstLaggingShard() {
+        return transfers.isEmpty() ? nextShard : transfers.element().slice.firstShard();
     }
 
     /** Called once per tick. */
@@ -127,20 +141,32 @@ public final class LogStream {
         while (!transfers.isEmpty() && transfers.element().cursor == null) {
             transfers.remove();
         }
-        standby.activateShards(
-                transfers.isEmpty() ? nextShard : transfers.element().slice.firstShard());
+        standby.activateShards(isLoadLight() ? topology.getShardMap().getShardsCount() : getFirstLaggingShard());
+    }
+
+    /** A standby costs requests a longer round trip, which only a busy cluster gains from. */
+    private boolean isLoadLight() {
+        // A report that is older than a tick may precede the outage, and 0 means that the peer has measured nothing
+        // yet.
+        return runtime.getNowNanos() - startNanos >= runtime.intervals().getTickNanos()
+                && topology.getPeers().stream()
+                        .filter(Peer::isResponsive)
+                        .mapToInt(peer -> loadMonitor.getReport(peer).getLoopCpuPercent())
+                        .allMatch(cpuPercent -> cpuPercent > 0 && cpuPercent < LIGHT_LOAD_CPU_PERCENT);
     }
 
     /** Drops the transfers after another outage, or a change of the shard map. */
     private void restartIfOutdated() {
         if (standbyStartCount != standby.getStartCount()
                 || shardMapVersion != topology.getShardMap().getVersion()) {
+            nextShard = standbyStartCount == standby.getStartCount() ? getFirstLaggingShard() : 0;
+            startNanos = runtime.getNowNanos();
             standbyStartCount = standby.getStartCount();
             shardMapVersion = topology.getShardMap().getVersion();
             transfers.forEach(transfer -> transfer.cursor = null);
             transfers.clear();
             waitingTransfers.clear();
-            nextShard = standby.getFirstShard();
+
             sliceShardCount = 1;
             window = MIN_WINDOW;
         }

@@ -16,13 +16,9 @@ public final class Standby {
         this.topology = topology;
     }
 
-    /** Returns the number of the map's shards from {@link #getFirstShard} on, whether or not this node stores them. */
+    /** Returns how many of the map's last shards are on standby at this node, whether or not it stores them. */
     public int getShardCount() {
         return shardCount;
-    }
-
-    public int getFirstShard() {
-        return topology.getShardMap().getShardsCount() - shardCount;
     }
 
     /** Returns a number that rises whenever all shards go on standby. */

@@ -273,7 +273,7 @@ final class Roles {
                 repairer,
                 pacer,
                 liveLatency,
-                new LogStream(runtime, localVoter, standby, pacer, catchUpQueries, pageApplier),
+                new LogStream(runtime, localVoter, standby, loadMonitor, pacer, catchUpQueries, pageApplier),
                 snapshotReceiver,
                 backlog,
                 Map.of(

@@ -15,6 +15,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.proto.CatchUpMessage;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.workload.Action;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -123,6 +125,26 @@ class ReturnScenarioTest {
         script.runFor(2 * ROUND_TRIP_NANOS);
         assertThat(watch.isAnswered()).isTrue();
         script.awaitSuccesses(List.of(watch));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 0", "70, 4"})
+    void siteReturnsAheadOfTheStreamOnlyIfItsPeersHaveSpareCapacity(int loopCpuPercent, int expectedStandbyShards) {
+        script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(NodeMessage.Builder::hasLoadReport)
+                    .forEach(message -> message.getLoadReportBuilder().setLoopCpuPercent(loopCpuPercent));
+            transmission.replaceFrame(frame.build());
+        });
+        Runnable deliverPages = dropStreamMessages(CatchUpMessage::hasPage);
+        writeDuringOutage(C).run();
+        script.runFor(LEASE_NANOS);
+        assertThat(script.getMachine(C).getStatus().getStandbyShardCount()).isEqualTo(expectedStandbyShards);
+
+        deliverPages.run();
+        script.auditCluster();
+        assertThat(script.getCounter(C, "streamed_groups")).isEqualTo(groupIds.size());
     }
 
     @Test
@@ -261,8 +283,8 @@ class ReturnScenarioTest {
         script.runFor(LEASE_NANOS / 4);
     }
 
-    private void dropStreamMessages(Predicate<CatchUpMessage> isDropped) {
-        script.addRule(transmission -> {
+    private Runnable dropStreamMessages(Predicate<CatchUpMessage> isDropped) {
+        return script.addRule(transmission -> {
             List<NodeMessage> keptMessages = transmission.getFrame().getNodeMessagesList().stream()
                     .filter(message -> !isDropped.test(message.getCatchUp()))
                     .toList();

@@ -1,6 +1,7 @@
 package io.kopra.core.catchup;
 
 import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.BacklogReader;
@@ -200,7 +201,7 @@ public final class BackgroundRepair {
         };
     }
 
-    /** Returns whether the step limit was reached. */
+    /** Returns whether the next step should follow soon. While a peer is down, few retained entries can be retired. */
     private boolean visitIndexedGroups(WorkKind kind, WorkIndexScan scan) {
         int count = getStepLimit(kind);
         for (String groupId; count > 0 && canStartWork(kind) && (groupId = scan.pollGroupId()) != null; count--) {
@@ -217,7 +218,11 @@ public final class BackgroundRepair {
                 });
             }
         }
-        return count == 0;
+        return count == 0 && (kind != WorkKind.RETAINED || !hasSuspectedPeer());
+    }
+
+    private boolean hasSuspectedPeer() {
+        return localVoter.topology().getPeers().stream().anyMatch(Peer::isSuspected);
     }
 
     private int countInFlight() {

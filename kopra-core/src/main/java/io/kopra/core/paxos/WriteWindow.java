@@ -12,6 +12,12 @@ public final class WriteWindow {
     private static final int MIN_GROUPS = 128;
     private static final int MAX_GROUPS = 32_768;
 
+    /** An unlimited window tolerates so many delayed ticks in a row, as while a successor takes over. */
+    static final int MAX_BURST_TICKS = 4;
+
+    /** A delay of this multiple of the limit is never tolerated, because resends would soon follow. */
+    private static final int SEVERE_DELAY_FACTOR = 3;
+
     private final EventCounts events;
     private final long maxQueueingNanos;
 
@@ -21,6 +27,8 @@ public final class WriteWindow {
     private int maxGroups = MAX_GROUPS;
     private int promptCount;
     private int delayedCount;
+    private int severelyDelayedCount;
+    private int delayedTickCount;
 
     WriteWindow(Intervals intervals, EventCounts events) {
         this.events = events;
@@ -34,6 +42,7 @@ public final class WriteWindow {
         events.countEvents(EventCounts.Event.LATE_WRITES, queueingNanos > lateNanos ? proposalCount : 0);
         if (queueingNanos > maxQueueingNanos) {
             delayedCount += proposalCount;
+            severelyDelayedCount += queueingNanos > SEVERE_DELAY_FACTOR * maxQueueingNanos ? proposalCount : 0;
         } else {
             promptCount += proposalCount;
         }
@@ -41,13 +50,18 @@ public final class WriteWindow {
 
     /** Called once per tick, with the number of groups that have writes in progress. */
     public void adjustLimit(int groupCount) {
-        if (delayedCount > promptCount) {
+        delayedTickCount = delayedCount > promptCount ? delayedTickCount + 1 : 0;
+        boolean isBurst = maxGroups == MAX_GROUPS
+                && delayedTickCount <= MAX_BURST_TICKS
+                && 2 * severelyDelayedCount <= delayedCount;
+        if (delayedTickCount > 0 && !isBurst) {
             maxGroups = Math.max(MIN_GROUPS, Math.min(maxGroups, groupCount) * 3 / 4);
         } else if (promptCount > 0 || groupCount < maxGroups) {
             maxGroups = Math.min(MAX_GROUPS, maxGroups + maxGroups / 4);
         }
         promptCount = 0;
         delayedCount = 0;
+        severelyDelayedCount = 0;
     }
 
     public boolean isFull(int groupCount) {

@@ -249,9 +249,9 @@ public final class ReplicaCache {
         evictor.evictIfCold(replica);
     }
 
-    /** Lets {@link #evictIfCold} take a replica whose entries cannot become stable before a full site has returned. */
+    /** Moves entries that must wait for a full site from the heap to the store, and lets {@link #evictIfCold} take the replica. */
     public void indexRetainedEntriesIfCold(Replica replica) {
-        if (replica.isCold && replica.getWorkKinds() == WorkKind.RETAINED.getMask()) {
+        if (replica.getWorkKinds() == WorkKind.RETAINED.getMask()) {
             replica.isIndexRequested = true;
             writer.requestWriteBack(replica);
         }

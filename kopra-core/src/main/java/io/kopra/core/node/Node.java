@@ -73,7 +73,7 @@ public final class Node implements CallHandler {
         runtime = new NodeRuntime(settings, environment);
         evaluator = new Evaluator(settings.timing(), procedures);
         procedureNames = procedures.keySet().stream().sorted().toList();
-        RecoveredState state = Recovery.recoverState(environment.storage());
+        RecoveredState state = Recovery.recoverState(environment.storage(), settings.capacity());
         recovered = state;
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
         joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(shardMap, member, true));
@@ -114,6 +114,7 @@ public final class Node implements CallHandler {
                 .setNodeName(member.getNodeName())
                 .setMemberId(member.getMemberId())
                 .setSite(member.getSite())
+                .setHasUndecidedIndex(true)
                 .setShardCount(shardMap.getShardsCount())
                 .build();
         batches.saveShardMap(shardMap);

@@ -26,6 +26,7 @@ public record RecoveredState(
         long redoSequence,
         Collection<Replica> dirtyReplicas,
         Collection<LoggedAccept> unsettledAccepts,
+        RecentRecords recentRecords,
         Map<Integer, Long> behindCounts,
         Map<Integer, Long> copiedJoinEpochs) {
     public record LoggedAccept(long sequence, String groupId, Mark logEnd) {}

@@ -9,6 +9,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Entry;
@@ -44,11 +45,14 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     /** The shards that the replay has deleted. That is its only change to stored replicas, and outdates prefetched ones. */
     private final BitSet droppedShards = new BitSet();
 
+    private final RecentRecords recentRecords;
+
     private @Nullable NodeRecord nodeRecord;
     private List<StoreWrite> writes = new ArrayList<>();
     private long firstSequence = Long.MAX_VALUE;
 
-    private Recovery(Storage storage) {
+    private Recovery(Storage storage, int maxRecentRecords) {
+        recentRecords = new RecentRecords(maxRecentRecords);
         this.storage = storage;
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             nodeRecord = readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser());
@@ -58,9 +62,11 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     }
 
     /** Blocks until the WAL is replayed. */
-    public static RecoveredState recoverState(Storage storage) {
-        Recovery recovery = new Recovery(storage);
+    public static RecoveredState recoverState(Storage storage, NodeSettings.Capacity capacity) {
+        Recovery recovery = new Recovery(storage, Math.ceilDiv(capacity.maxCachedGroups(), 4));
         long lastSequence = storage.replayWal(recovery);
+        long redoSequence = Math.min(recovery.firstSequence, lastSequence + 1);
+        recovery.recentRecords.forgetBatches(redoSequence - 1);
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             return new RecoveredState(
                     readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()),
@@ -69,9 +75,10 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
                             readMetadata(snapshot, StoreKeys.SHARD_TERMS, TermTable.parser()),
                             TermTable.getDefaultInstance()),
                     lastSequence,
-                    Math.min(recovery.firstSequence, lastSequence + 1),
+                    redoSequence,
                     recovery.dirtyReplicas.values(),
                     recovery.unsettledAccepts,
+                    recovery.recentRecords,
                     recovery.countBehindGroups(snapshot),
                     StoreKeys.readShardValues(snapshot, StoreKeys.COPIED_JOIN_EPOCHS));
         }
@@ -124,11 +131,13 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         if (replica == null) {
             replica = loadReplica(snapshot, groupId);
             if (replica.lastSequence >= sequence || isDroppedInStore(replica.getShard(), sequence)) {
+                recentRecords.addRecord(replica, sequence);
                 return;
             }
             replica.dirtySequence = sequence;
             dirtyReplicas.put(groupId, replica);
         }
+        recentRecords.addRecord(replica, sequence);
         replica.lastSequence = sequence;
         replica.applyRecord(record, this);
     }

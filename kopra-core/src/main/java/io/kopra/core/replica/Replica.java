@@ -85,6 +85,7 @@ public final class Replica {
     long storedValidEnd;
     StoredEntries storedEntries = StoredEntries.NO_RUNS;
     int storedWorkKinds;
+    boolean isStoredUndecided;
 
     // Maintained by ReplicaCache.
     long lastSequence;

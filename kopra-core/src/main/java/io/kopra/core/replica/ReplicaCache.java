@@ -36,6 +36,8 @@ public final class ReplicaCache {
     private final HeaderCache headers;
     private final ReplicaWriter writer;
     private final ReplicaEvictor evictor;
+    private final RecentRecords recentRecords;
+    private final boolean hasUndecidedIndex;
 
     private final ArrayDeque<Replica> changedReplicas = new ArrayDeque<>();
 
@@ -48,6 +50,9 @@ public final class ReplicaCache {
         this.runtime = runtime;
         this.topology = topology;
         this.batches = batches;
+        recentRecords = recovered.recentRecords();
+        hasUndecidedIndex =
+                recovered.nodeRecord() == null || recovered.nodeRecord().getHasUndecidedIndex();
         headers = new HeaderCache(
                 HEADERS_PER_CACHED_GROUP * runtime.settings().capacity().maxCachedGroups());
 
@@ -198,8 +203,16 @@ public final class ReplicaCache {
         replica.isCold = replica.lastSequence <= batches.getAgedSequence();
     }
 
+    /** Like {@link RecentRecords#findKeyPrefixes}, and also null unless the store has all {@link StoreKeys#UNDECIDED_GROUPS}. */
+    public long @Nullable [] findChangedPrefixes(long cursor) {
+        return hasUndecidedIndex ? recentRecords.findKeyPrefixes(cursor) : null;
+    }
+
     /** Notes that the open batch holds a record of the replica. */
     void markDirty(Replica replica) {
+        if (replica.lastSequence != batches.getOpenSequence() || replica.dirtySequence == 0) {
+            recentRecords.addRecord(replica, batches.getOpenSequence());
+        }
         replica.lastSequence = batches.getOpenSequence();
         if (replica.dirtySequence == 0) {
             writer.addDirtyReplica(replica, replica.lastSequence);

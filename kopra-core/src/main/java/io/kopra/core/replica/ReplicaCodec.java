@@ -63,6 +63,13 @@ public final class ReplicaCodec {
     static void storeLog(Replica replica, List<StoreWrite> writes) {
         ByteString groupKey = replica.getGroupKey();
         storeEntries(replica, writes);
+        if (isUndecided(replica) != replica.isStoredUndecided) {
+            ByteString key = StoreKeys.UNDECIDED_GROUPS.concat(groupKey);
+            writes.add(
+                    replica.isStoredUndecided
+                            ? new StoreWrite.Delete(Table.METADATA, key)
+                            : new StoreWrite.Put(Table.METADATA, key, ByteString.EMPTY));
+        }
         int workKinds = replica.getWorkKinds();
         if (workKinds != replica.storedWorkKinds) {
             for (WorkKind kind : WorkKind.values()) {
@@ -133,6 +140,8 @@ public final class ReplicaCodec {
             writes.add(new StoreWrite.DeleteRange(
                     Table.METADATA, StoreKeys.createWorkKey(kind, start), StoreKeys.createWorkKey(kind, end)));
         }
+        writes.add(new StoreWrite.DeleteRange(
+                Table.METADATA, StoreKeys.UNDECIDED_GROUPS.concat(start), StoreKeys.UNDECIDED_GROUPS.concat(end)));
         writes.add(new StoreWrite.Put(
                 Table.METADATA,
                 StoreKeys.createShardValueKey(StoreKeys.DROP_SEQUENCES, shard),
@@ -144,5 +153,10 @@ public final class ReplicaCodec {
         replica.storedEnd = replica.lastPosition;
         replica.storedValidEnd = replica.lastPosition;
         replica.storedWorkKinds = replica.getWorkKinds();
+        replica.isStoredUndecided = isUndecided(replica);
+    }
+
+    private static boolean isUndecided(Replica replica) {
+        return replica.hasTail() || !Ballots.isSame(replica.promisedBallot, replica.acceptedBallot);
     }
 }

@@ -25,6 +25,9 @@ public final class StoreKeys {
     /** Before a shard's index: the WAL batch that last deleted the shard's replicas. */
     static final ByteString DROP_SEQUENCES = ByteString.copyFromUtf8("d");
 
+    /** Before the key of each group whose stored header has a tail, or a promise above its accepted ballot. */
+    public static final ByteString UNDECIDED_GROUPS = ByteString.copyFromUtf8("u");
+
     private static final byte WORK_INDEX_TAG = 'w';
     private static final int GROUP_ID_OFFSET = 8;
 
@@ -43,10 +46,19 @@ public final class StoreKeys {
         byte[] key = new byte[GROUP_ID_OFFSET + id.length];
         ByteBuffer.wrap(key)
                 .putShort((short) shard)
-                .putInt(groupId.hashCode() * 0x9E3779B9)
+                .putInt(computeHash(groupId))
                 .putShort((short) id.length)
                 .put(id);
         return key;
+    }
+
+    /** Returns the shard and the hash of a group's key as one number, which sorts as the keys do. */
+    public static long computeKeyPrefix(int shard, String groupId) {
+        return ((long) shard << Integer.SIZE) | Integer.toUnsignedLong(computeHash(groupId));
+    }
+
+    private static int computeHash(String groupId) {
+        return groupId.hashCode() * 0x9E3779B9;
     }
 
     public static String parseGroupId(ByteString groupKey) {

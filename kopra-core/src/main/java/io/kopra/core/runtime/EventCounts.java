@@ -43,6 +43,8 @@ public final class EventCounts {
         COPIED_SHARDS,
         COPIED_GROUPS,
         COPIED_BYTES,
+        /** The times that a peer's resync needed a scan of all headers. */
+        RESYNC_SCANS,
         EMPTIED_GROUPS,
         DROPPED_SHARDS,
         /** Maps that the sources of the system shard decided, for lack of voters. */

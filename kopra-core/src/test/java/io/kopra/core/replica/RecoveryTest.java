@@ -10,6 +10,7 @@ import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
@@ -44,7 +45,7 @@ class RecoveryTest {
     }
 
     private static List<Long> recoverCommitPositions(Storage storage) {
-        return Recovery.recoverState(storage).dirtyReplicas().stream()
+        return Recovery.recoverState(storage, NodeSettings.Capacity.computeForHeap(1 << 20)).dirtyReplicas().stream()
                 .map(Replica::getCommitPosition)
                 .toList();
     }

@@ -36,7 +36,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a shard to the members that join or resync it. It answers only once its adoption of the shard's epoch is durable,
@@ -139,7 +141,8 @@ public final class CopySource {
 
     private void listHeaders(Member joiner, CopyRequest request) {
         boolean isDiskVerified = topology.isDiskVerified();
-        runtime.queryStore(snapshot -> readHeaders(snapshot, request), page -> {
+        ScopeIndex index = request.hasResyncScope() ? checkpoints.findScopeIndex(request.getResyncScope()) : null;
+        runtime.queryStore(snapshot -> readHeaders(snapshot, request, index), page -> {
             if (!isSourceFor(joiner, request)) {
                 return;
             }
@@ -163,11 +166,11 @@ public final class CopySource {
         });
     }
 
-    private static HeaderPage.Builder readHeaders(StoreSnapshot snapshot, CopyRequest request) {
+    private static HeaderPage.Builder readHeaders(
+            StoreSnapshot snapshot, CopyRequest request, @Nullable ScopeIndex index) {
         ListHeaders list = request.getListHeaders();
         HeaderPage.Builder page = HeaderPage.newBuilder();
-        ByteString endKey = StoreKeys.createShardKey(request.getShard() + 1);
-        snapshot.scanRange(Table.HEADERS, list.getStartKey(), endKey, false, (key, value) -> {
+        BiPredicate<ByteString, ByteString> visitor = (key, value) -> {
             if (page.getHeadersCount() == list.getLimit()) {
                 page.setNextKey(key);
                 return false;
@@ -177,7 +180,17 @@ public final class CopySource {
                 page.addHeadersBuilder().setGroupId(StoreKeys.parseGroupId(key)).setHeader(header);
             }
             return true;
-        });
+        };
+        if (index == null) {
+            snapshot.scanRange(
+                    Table.HEADERS,
+                    list.getStartKey(),
+                    StoreKeys.createShardKey(request.getShard() + 1),
+                    false,
+                    visitor::test);
+        } else {
+            index.scanHeaders(snapshot, request.getShard(), list.getStartKey(), visitor);
+        }
         return page;
     }
 

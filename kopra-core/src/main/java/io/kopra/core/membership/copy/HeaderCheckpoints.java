@@ -4,8 +4,11 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.replica.ReplicaCache;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back requests that scan the stored headers, until the store has every replica that they must see. A checkpoint
@@ -23,6 +26,9 @@ public final class HeaderCheckpoints {
 
     /** For each incarnation that resyncs, the first checkpoint that started after its first request. */
     private final LinkedHashMap<Long, Long> minIndexesByRunId = new LinkedHashMap<>();
+
+    /** By cursor. Each dates from after the {@link #stored} checkpoint. */
+    private final Map<Long, ScopeIndex> scopeIndexes = new HashMap<>();
 
     private List<Runnable> waitingRequests = new ArrayList<>();
     private Checkpoint stored = new Checkpoint(0, 0, false);
@@ -61,6 +67,15 @@ public final class HeaderCheckpoints {
         }
     }
 
+    /** For a resync that is not deferred: returns the index of its groups, or null if only a scan of all headers finds them. */
+    @Nullable
+    ScopeIndex findScopeIndex(ResyncScope scope) {
+        return scopeIndexes.computeIfAbsent(scope.getCursor(), cursor -> {
+            long[] changedPrefixes = replicas.findChangedPrefixes(cursor);
+            return changedPrefixes == null ? null : new ScopeIndex(changedPrefixes);
+        });
+    }
+
     private long registerResync(long runId) {
         if (minIndexesByRunId.size() > MAX_RESYNCS) {
             minIndexesByRunId.pollFirstEntry();
@@ -73,6 +88,7 @@ public final class HeaderCheckpoints {
                 new Checkpoint(++startedCount, topology.getShardMap().getVersion(), topology.isDiskVerified());
         replicas.storeAllReplicas(() -> {
             stored = checkpoint;
+            scopeIndexes.clear();
             List<Runnable> requests = waitingRequests;
             waitingRequests = new ArrayList<>();
             requests.forEach(Runnable::run);

@@ -12,6 +12,7 @@ import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -87,15 +88,29 @@ final class ResyncSummaries {
                             .setTerms(terms.getTable())
                             .setIsDiskVerified(isDiskVerified));
             scansByMemberId.put(memberId, scan);
-            continueScan(memberId, scan, StoreKeys.createShardKey(0));
+            ScopeIndex index = checkpoints.findScopeIndex(scope);
+            if (index == null) {
+                runtime.countEvent(EventCounts.Event.RESYNC_SCANS);
+                continueScan(memberId, scan, StoreKeys.createShardKey(0));
+            } else {
+                searchIndex(memberId, scan, index);
+            }
         }
+    }
+
+    private void searchIndex(int memberId, HeaderScan scan, ScopeIndex index) {
+        runtime.queryStore(index::findShards, shards -> finishScan(memberId, scan, shards));
+    }
+
+    private void finishScan(int memberId, HeaderScan scan, BitSet shards) {
+        scan.isFinished = true;
+        scan.reply.setShards(ByteString.copyFrom(shards.toByteArray()));
+        sendReply(memberId, scan);
     }
 
     private void continueScan(int memberId, HeaderScan scan, ByteString startKey) {
         if (startKey.isEmpty()) {
-            scan.isFinished = true;
-            scan.reply.setShards(ByteString.copyFrom(scan.shards.toByteArray()));
-            sendReply(memberId, scan);
+            finishScan(memberId, scan, scan.shards);
         } else {
             runtime.queryStore(
                     snapshot -> scanHeaders(snapshot, scan, startKey),

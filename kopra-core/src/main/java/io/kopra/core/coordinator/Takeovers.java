@@ -63,7 +63,7 @@ public final class Takeovers {
 
     /** Starts a term of {@code originSite} in each shard where this node should. Returns whether it holds any. */
     private boolean startTerms(int originSite) {
-        int unusedTerm = terms.computeUnusedTerm(originSite);
+
         boolean holdsTerm = false;
         VoterSet previousVoters = null;
         boolean isCandidate = false;
@@ -81,7 +81,7 @@ public final class Takeovers {
             if (terms.getHolderSite(shard, originSite) == topology.getSite()) {
                 holdsTerm = true;
             } else if (isCandidate && isTermAvailable(voters, shard, originSite, hasOriginFailed)) {
-                terms.raiseTerm(shard, originSite, unusedTerm);
+                terms.startTerm(shard, originSite);
                 runtime.countEvent(EventCounts.Event.STARTED_TERMS);
                 holdsTerm = true;
             }

@@ -75,13 +75,16 @@ public final class ShardTerms {
         return durableTable;
     }
 
-    /** Returns a term of this site above the other sites' terms of {@code originSite}, so that shards that take it form one range. */
-    public int computeUnusedTerm(int originSite) {
-        return Ballots.computeSiteTerm(originSite, topology.getSite(), maxTerms[originSite]);
+    /**
+     * Gives this site a higher term in the shard. That is the highest term of any shard if it can be, so that the shards
+     * form one range of the table, in whatever order they start. The caller must call {@link #saveTerms}.
+     */
+    public void startTerm(int shard, int originSite) {
+        int minTerm = Math.max(maxTerms[originSite], getTerm(shard, originSite) + 1);
+        raiseTerm(shard, originSite, Ballots.computeSiteTerm(originSite, topology.getSite(), minTerm));
     }
 
-    /** Takes effect at once. The caller must call {@link #saveTerms} . */
-    public void raiseTerm(int shard, int originSite, int term) {
+    private void raiseTerm(int shard, int originSite, int term) {
         if (term > terms[shard][originSite]) {
             terms[shard][originSite] = term;
             maxTerms[originSite] = Math.max(maxTerms[originSite], term);
@@ -105,7 +108,7 @@ public final class ShardTerms {
         for (int originSite = 0; originSite < topology.getSiteCount(); originSite++) {
             int term = getTerm(shard, originSite);
             if (term > 0 && getHolderSite(shard, originSite) == topology.getSite()) {
-                raiseTerm(shard, originSite, term + Ballots.TERM_ROTATION);
+                startTerm(shard, originSite);
             }
         }
     }

@@ -10,7 +10,6 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
@@ -208,7 +207,7 @@ public final class ShardCopier {
         terms.renewHeldTerms(shard);
         // In term 0 a member continues only its own rounds, so each group of the former member would need an election.
         if (terms.getTerm(shard, topology.getSite()) == 0) {
-            terms.raiseTerm(shard, topology.getSite(), Ballots.TERM_ROTATION);
+            terms.startTerm(shard, topology.getSite());
         }
         terms.saveTerms();
         ConfirmedCountdown leaseWait = clocks.createCountdown();

@@ -1,0 +1,73 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.TermTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a resync reads, and what it leaves in the lease messages. */
+class RebootCostScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void rebootedClusterScansNoHeaderOfAnIdleGroup() {
+        int idleGroupCount = 500;
+        script.createGroups(ScriptedCluster.listGroupIds(idleGroupCount));
+        script.runFor(2 * LEASE_NANOS);
+        script.commitWrite(A);
+        script.createGroups(List.of("listed to every voter"));
+        script.commitWrite(A);
+        long scanCount = countFullScans();
+
+        script.cluster.getMachines().forEach(machine -> machine.cutPower().run());
+
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(2);
+        assertThat(script.getCounter(A, "copied_groups")).isBetween(1L, 3L);
+        assertThat(countFullScans() - scanCount).isZero();
+    }
+
+    @Test
+    void resyncMergesTheTermsThatAnInterruptedOneHasLeft() {
+        TermTable.Builder fragmented = TermTable.newBuilder();
+        for (int shard = 0; shard < 4; shard++) {
+            fragmented
+                    .addRangesBuilder()
+                    .setFirstShard(shard)
+                    .setShardCount(1)
+                    .addAllTerms(List.of(shard % 2 == 0 ? 16 : 8, 0, 0, 0, 0));
+        }
+        Runnable removeRule = script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(NodeMessage.Builder::hasLeaseRequest)
+                    .forEach(message -> message.getLeaseRequestBuilder().setTerms(fragmented));
+            transmission.replaceFrame(frame.build());
+        });
+        script.runFor(LEASE_NANOS);
+        removeRule.run();
+        List<Integer> rangeCounts = new ArrayList<>();
+        script.addRule(transmission -> transmission.getFrame().getNodeMessagesList().stream()
+                .filter(NodeMessage::hasLeaseReply)
+                .forEach(message ->
+                        rangeCounts.add(message.getLeaseReply().getTerms().getRangesCount())));
+        script.runFor(LEASE_NANOS);
+
+        script.getMachine(A).cutPower().run();
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(rangeCounts).startsWith(4).endsWith(1);
+    }
+
+    private long countFullScans() {
+        return script.cluster.getMachines().stream()
+                .mapToLong(machine -> script.getCounter(machine.getSite(), "resync_scans"))
+                .sum();
+    }
+}

@@ -217,7 +217,9 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     private boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {
-        boolean isUsable = endpoint.getSuspicionCause() == null && !operation.failedEndpoints.contains(endpoint);
+        boolean isUsable = endpoint.getSuspicionCause() == null
+                && !endpoint.isBusyStarting()
+                && !operation.failedEndpoints.contains(endpoint);
         if (isUsable && getWindows(endpoint).tryAcquireSlot(operation)) {
             endpoint.sendOperation(operation);
         }

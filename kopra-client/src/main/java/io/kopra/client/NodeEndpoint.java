@@ -77,6 +77,14 @@ final class NodeEndpoint implements BatchStream.Listener {
         return redirect;
     }
 
+    /** Returns whether the node is starting and has a request already. Refusing every client's retries would delay its start. */
+    boolean isBusyStarting() {
+        return redirect.getShardCount() > 0
+                && redirect.getSite().isEmpty()
+                && mainStream != null
+                && mainStream.hasOperations();
+    }
+
     /** Returns whether the node has answered on its present connection. */
     boolean hasAnswered() {
         return hasAnswered;

@@ -2,7 +2,12 @@ package io.kopra.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Redirect;
+import io.kopra.api.proto.Writes;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +32,27 @@ class RedirectTest extends FakeClusterFixture {
 
         home.redirect = Redirect.getDefaultInstance();
         waitUntilRoutedTo(home);
+    }
+
+    @Test
+    void sendsAStartingNodeOneRequestAtATime() {
+        setHandlers(request -> createError(ErrorCode.UNAVAILABLE));
+        nodes.forEach(
+                node -> node.redirect = Redirect.newBuilder().setShardCount(1).build());
+        waitUntil(() -> {
+            var unused = commitEmptyWrite(Duration.ofMillis(200));
+            return nodes.stream().allMatch(node -> node.requests.size() > 1);
+        });
+        setHandlers(request -> null);
+        nodes.forEach(node -> node.requests.clear());
+
+        IntStream.range(0, 100)
+                .mapToObj(index -> client.getAsyncClient()
+                        .commitWrites(GROUP, Writes.getDefaultInstance(), Duration.ofMillis(200)))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(nodes).allMatch(node -> node.requests.size() < 10);
     }
 
     @Test

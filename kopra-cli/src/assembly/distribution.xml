@@ -3,7 +3,7 @@
   <id>distribution</id>
   <files>
     <file>
-      <source>src/main/resources/io/kopra/cli/cluster/jvm.properties</source>
+      <source>../kopra-server/src/main/resources/io/kopra/server/launch/jvm.properties</source>
       <outputDirectory>bin</outputDirectory>
     </file>
     <!-- maven/ is a repository with the client library, its sources and its Javadoc. -->

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.kopra.server.launch.JvmOptions;
+import io.kopra.server.launch.NodeJvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,25 +19,22 @@ import java.util.Optional;
  */
 public enum AotCache {
     /** The launcher passes this one to short commands. */
-    COMMANDS("-commands.aot"),
-    NODES("-nodes.aot");
+    COMMANDS("commands"),
+    NODES(NodeJvm.CACHE_NAME);
 
-    /** The launcher sets it to the start of a path, which identifies the JDK and the jars. */
-    static final String PREFIX_PROPERTY = "kopra.cachePrefix";
+    private final String cacheName;
 
-    /** The training run has compressed oops, and the JVM turns them off a little below 32 GiB of heap. */
-    private static final long MAX_HEAP_BYTES = 31L << 30;
-
-    private final String fileSuffix;
-
-    AotCache(String fileSuffix) {
-        this.fileSuffix = fileSuffix;
+    AotCache(String cacheName) {
+        this.cacheName = cacheName;
     }
 
     /** Runs the training, replaces the file atomically, and returns its path. */
     public Path createFile() throws IOException, InterruptedException {
-        Optional<Path> file = findPath();
-        checkArgument(file.isPresent(), "The property %s is not set; use the launcher bin/kopra", PREFIX_PROPERTY);
+        Optional<Path> file = JvmOptions.findCachePath(cacheName);
+        checkArgument(
+                file.isPresent(),
+                "The property %s is not set; use the launcher bin/kopra",
+                JvmOptions.CACHE_PREFIX_PROPERTY);
         Path directory =
                 Files.createTempDirectory(Files.createDirectories(file.get().getParent()), "training-");
         try {
@@ -54,19 +53,5 @@ public enum AotCache {
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
-    }
-
-    /** Returns whether a JVM with {@code options} would accept a cache. */
-    static boolean isUsableWith(List<String> options) {
-        return options.stream().noneMatch(JvmOptions.CACHE_CONFLICT.asPredicate())
-                && JvmOptions.findMaxHeapBytes(options).orElse(0L) <= MAX_HEAP_BYTES;
-    }
-
-    Optional<Path> findFile() {
-        return findPath().filter(Files::isReadable);
-    }
-
-    private Optional<Path> findPath() {
-        return Optional.ofNullable(System.getProperty(PREFIX_PROPERTY)).map(prefix -> Path.of(prefix + fileSuffix));
     }
 }

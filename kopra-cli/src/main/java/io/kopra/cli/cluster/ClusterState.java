@@ -2,6 +2,7 @@ package io.kopra.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.kopra.server.launch.NodeJvm;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -63,6 +64,6 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
         NodeJvm share = NodeJvm.computeForSharedMachine(topology.getNodes().size());
         return resources.nodeMemoryMib() == 0
                 ? share
-                : new NodeJvm((long) resources.nodeMemoryMib() << 20, share.processorCount());
+                : new NodeJvm((long) resources.nodeMemoryMib() << 20, share.processorCount(), share.sharesProcessor());
     }
 }

@@ -2,6 +2,7 @@ package io.kopra.cli.cluster;
 
 import com.google.common.base.Splitter;
 import io.kopra.cli.Main;
+import io.kopra.server.launch.JvmOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

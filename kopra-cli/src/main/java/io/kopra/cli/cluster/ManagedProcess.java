@@ -34,12 +34,13 @@ record ManagedProcess(String name, Path identityFile, Path logFile) {
     /** Pids are reused, so a pid is ours only with the same boot and start time. */
     private record Identity(long pid, String bootId, String startTicks) {}
 
-    /** Returns a command that runs {@code mainClass} with this JVM's runtime and class path. */
+    /** Returns a command that runs {@code mainClass} with this JVM's runtime, and its class path unless {@code javaOptions} have one. */
     static List<String> createJavaCommand(List<String> javaOptions, Class<?> mainClass, String... arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(javaOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+        command.add(mainClass.getName());
         command.addAll(List.of(arguments));
         return command;
     }

@@ -4,6 +4,7 @@ import io.kopra.cli.framework.Json;
 import io.kopra.cli.proxy.ProxyConfig;
 import io.kopra.cli.proxy.ProxyFiles;
 import io.kopra.cli.proxy.ProxyMain;
+import io.kopra.server.launch.JvmOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

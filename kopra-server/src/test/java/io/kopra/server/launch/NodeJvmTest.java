@@ -1,4 +1,4 @@
-package io.kopra.cli.cluster;
+package io.kopra.server.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,33 +14,31 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeJvmTest {
-    private static final String EVERY_BRANCH_OPTION = "-XX:PerMethodTrapLimit=0";
 
-    private final NodeJvm jvm = new NodeJvm(4L << 30, 2);
+    private final NodeJvm jvm = new NodeJvm(4L << 30, 2, false);
     private Path cacheFile;
 
     @BeforeEach
     void setCachePrefix(@TempDir Path directory) {
-        System.setProperty(AotCache.PREFIX_PROPERTY, directory.resolve("hash").toString());
+        System.setProperty(
+                JvmOptions.CACHE_PREFIX_PROPERTY, directory.resolve("hash").toString());
         cacheFile = directory.resolve("hash-nodes.aot");
     }
 
     @AfterEach
     void clearCachePrefix() {
-        System.clearProperty(AotCache.PREFIX_PROPERTY);
+        System.clearProperty(JvmOptions.CACHE_PREFIX_PROPERTY);
     }
 
     @Test
-    void compilesEveryBranchUnlessItCanUseTheCache() throws IOException {
+    void usesTheCacheIfItExistsAndSuitsTheCollector() throws IOException {
         String cacheOption = "-XX:AOTCache=" + cacheFile;
-        assertThat(jvm.createOptions(List.of())).contains(EVERY_BRANCH_OPTION).doesNotContain(cacheOption);
+        assertThat(jvm.createOptions(List.of())).doesNotContain(cacheOption);
 
         Files.createFile(cacheFile);
 
-        assertThat(jvm.createOptions(List.of())).contains(cacheOption).doesNotContain(EVERY_BRANCH_OPTION);
-        assertThat(jvm.createOptions(List.of("-XX:+UseZGC")))
-                .contains(EVERY_BRANCH_OPTION)
-                .doesNotContain(cacheOption);
+        assertThat(jvm.createOptions(List.of())).contains(cacheOption);
+        assertThat(jvm.createOptions(List.of("-XX:+UseZGC"))).doesNotContain(cacheOption);
     }
 
     @ParameterizedTest
@@ -59,14 +57,31 @@ class NodeJvmTest {
         List<String> options = jvm.createOptions(List.of(overrides.split(" ")));
 
         assertThat(options.contains("-XX:AOTCache=" + cacheFile)).isEqualTo(isCacheExpected);
-        assertThat(options.contains(EVERY_BRANCH_OPTION)).isEqualTo(!isCacheExpected);
     }
 
     @Test
-    void trainsWithNeitherAnEarlierCacheNorTrapLimits() throws IOException {
+    void leavesTheBenchmarksAndTheTestKitOffTheClassPath() {
+        assertThat(NodeJvm.filterClassPath(
+                        "/lib/kopra-bench-1.jar:/kopra-bench-1/kopra-core-1.jar:/lib/kopra-testkit-1.jar"))
+                .isEqualTo("/kopra-bench-1/kopra-core-1.jar");
+    }
+
+    @Test
+    void omitsTheOptimizingCompilerOnlyIfNodesShareProcessors() {
+        int processorCount = Runtime.getRuntime().availableProcessors();
+        String option = "-XX:TieredStopAtLevel=1";
+
+        assertThat(NodeJvm.computeForSharedMachine(processorCount).createOptions(List.of()))
+                .doesNotContain(option);
+        assertThat(NodeJvm.computeForSharedMachine(processorCount + 1).createOptions(List.of()))
+                .contains(option);
+    }
+
+    @Test
+    void trainsWithoutAnEarlierCache() throws IOException {
         Files.createFile(cacheFile);
 
         assertThat(jvm.createOptions(List.of("-XX:AOTCacheOutput=output.aot")))
-                .doesNotContain(EVERY_BRANCH_OPTION, "-XX:AOTCache=" + cacheFile);
+                .doesNotContain("-XX:AOTCache=" + cacheFile);
     }
 }

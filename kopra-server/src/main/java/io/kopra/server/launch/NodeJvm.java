@@ -1,18 +1,26 @@
-package io.kopra.cli.cluster;
+package io.kopra.server.launch;
 
+import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The JVM options of a node, for {@code kopra start} and for the local cluster.
  *
  * @param memoryBytes what the whole process may use; the heap is a part of it
  * @param processorCount sizes the thread pools; it does not limit CPU time
+ * @param sharesProcessor the machine has more nodes than processors
  */
-public record NodeJvm(long memoryBytes, int processorCount) {
+public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProcessor) {
+    public static final String CACHE_NAME = "nodes";
+
     private static final String OPTIONS_VARIABLE = "KOPRA_JAVA_OPTIONS";
 
     private static final long MIB = 1 << 20;
@@ -27,23 +35,33 @@ public record NodeJvm(long memoryBytes, int processorCount) {
     /** Several local clusters run at once, so a node does not take all that a large machine has. */
     private static final long MAX_SHARED_MEMORY_BYTES = 6_144 * MIB;
 
+    private static final Pattern TOOL_JAR = Pattern.compile("/kopra-(bench|testkit)-[^/]*\\.jar$");
+
+    /** Smaller compilation units halve the compiler's time after a start or an outage, and run as fast (journal/cold-start.md). */
+    private static final List<String> LESS_INLINING =
+            List.of("-XX:FreqInlineSize=120", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
+    /** The optimizing compilers of nodes that share processors would saturate the machine for their first minutes. */
+    private static final List<String> NO_OPTIMIZING_COMPILER = List.of("-XX:TieredStopAtLevel=1");
+
     /** Prints the options of a node that has the machine to itself, one per line, for the launcher. */
     public static void main(String[] arguments) {
-        new NodeJvm(getMachineMemoryBytes() * 3 / 4, Runtime.getRuntime().availableProcessors())
+        new NodeJvm(getMachineMemoryBytes() * 3 / 4, Runtime.getRuntime().availableProcessors(), false)
                 .createOptions(List.of())
                 .forEach(System.out::println);
     }
 
     /** Divides half of the machine's memory; the rest is for the page cache, the proxy and the clients. */
-    static NodeJvm computeForSharedMachine(int nodeCount) {
+    public static NodeJvm computeForSharedMachine(int nodeCount) {
         int machineProcessorCount = Runtime.getRuntime().availableProcessors();
         return new NodeJvm(
                 Math.min(getMachineMemoryBytes() / 2 / nodeCount, MAX_SHARED_MEMORY_BYTES),
-                Math.min(Math.max(2 * machineProcessorCount / nodeCount, 2), machineProcessorCount));
+                Math.min(Math.max(2 * machineProcessorCount / nodeCount, 2), machineProcessorCount),
+                nodeCount > machineProcessorCount);
     }
 
     /** Returns the defaults, then {@code extraOptions}, then those of {@value #OPTIONS_VARIABLE}. Later ones win. */
-    List<String> createOptions(List<String> extraOptions) {
+    public List<String> createOptions(List<String> extraOptions) {
         List<String> overrides = new ArrayList<>(extraOptions);
         Pattern.compile("\\S+")
                 .matcher(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
@@ -54,6 +72,7 @@ public record NodeJvm(long memoryBytes, int processorCount) {
         boolean isHeapSmall = heapBytes < MIN_CONCURRENT_HEAP_BYTES;
 
         List<String> options = new ArrayList<>(JvmOptions.LIBRARY);
+        options.add("--class-path=" + filterClassPath(System.getProperty("java.class.path")));
         options.add("-XX:ActiveProcessorCount=" + processorCount);
         options.add("-XX:+ExitOnOutOfMemoryError");
         options.add("-XX:+UseCompactObjectHeaders");
@@ -68,26 +87,25 @@ public record NodeJvm(long memoryBytes, int processorCount) {
             options.addAll(
                     chooseCollectorOptions(heapBytes, overrides.stream().anyMatch(option -> option.startsWith("-Xm"))));
         }
-        options.addAll(chooseCompilerOptions(overrides));
+        options.addAll(sharesProcessor ? NO_OPTIMIZING_COMPILER : LESS_INLINING);
+        findCacheOption(overrides).ifPresent(options::add);
         options.addAll(overrides);
         return options;
     }
 
-    /**
-     * By default the JIT compiler leaves out branches that were never taken, and a node's first outage then discards its
-     * hottest code. Trained profiles prevent that. Without them every branch is compiled, for 6 to 8% more CPU time
-     * (journal/cold-start.md).
-     */
-    private static List<String> chooseCompilerOptions(List<String> overrides) {
-        // This includes the training run, whose profiles would miss the branches that only optimized code has taken.
-        if (overrides.stream().anyMatch(option -> option.startsWith("-XX:AOTCache"))) {
-            return List.of();
-        }
-        return AotCache.NODES
-                .findFile()
-                .filter(_ -> AotCache.isUsableWith(overrides))
-                .map(file -> List.of("-XX:AOTCache=" + file))
-                .orElse(JvmOptions.EVERY_BRANCH);
+    /** Uses the trained profiles of {@code kopra create-cache --nodes}, if there are any and this is not their training run. */
+    private static Optional<String> findCacheOption(List<String> overrides) {
+        return JvmOptions.findCachePath(CACHE_NAME)
+                .filter(file -> Files.isReadable(file) && JvmOptions.canUseCache(overrides))
+                .map(file -> "-XX:AOTCache=" + file);
+    }
+
+    /** Returns the entries of {@code classPath} that a node needs. */
+    static String filterClassPath(String classPath) {
+        return Splitter.on(File.pathSeparator)
+                .splitToStream(classPath)
+                .filter(TOOL_JAR.asPredicate().negate())
+                .collect(Collectors.joining(File.pathSeparator));
     }
 
     /** journal/speed.md compares the collectors. */

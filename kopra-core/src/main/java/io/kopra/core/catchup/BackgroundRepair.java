@@ -109,7 +109,7 @@ public final class BackgroundRepair {
      * unprocessed change of a backlog counts as a group.
      */
     public long getLaggingGroupCount() {
-        return replicaLog.getBehindCount() + estimateUnreadChanges() + Math.max(tailCount, previousTailCount);
+        return replicaLog.countLaggingGroups() + estimateUnreadChanges() + Math.max(tailCount, previousTailCount);
     }
 
     /** Returns the unprocessed changes, less one for each streamed group. It is 0 only if none is left and the stream has ended. */

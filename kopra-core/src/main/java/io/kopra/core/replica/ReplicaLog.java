@@ -15,12 +15,16 @@ import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Changes the durable state of replicas: applies each record, and appends it and its effects to the open batch. */
 public final class ReplicaLog {
+    private static final int MAX_TIMED_BEHIND_GROUPS = 1024;
+
     /** Learns of each committed entry as it is applied, in order. It must not change the replica's durable state. */
     public interface CommitListener {
         void handleCommit(Replica replica, Entry entry);
@@ -33,6 +37,9 @@ public final class ReplicaLog {
     private final List<CommitListener> commitListeners = new ArrayList<>();
     private final Replica.Effector effector = new LiveEffector();
     private final long[] behindCounts;
+
+    /** By group id, when the group fell behind, for a bounded number of those that are behind. */
+    private final Map<String, Long> behindSinceNanos = new HashMap<>();
 
     public ReplicaLog(
             NodeRuntime runtime, Topology topology, BatchWriter batches, ReplicaCache cache, RecoveredState recovered) {
@@ -58,11 +65,17 @@ public final class ReplicaLog {
         commitListeners.add(listener);
     }
 
-    /** Returns the number of groups in this node's shards, cached or not, that are {@link WorkKind#BEHIND}. */
-    public long getBehindCount() {
-        return IntStream.range(0, behindCounts.length)
+    /**
+     * Returns the number of groups in this node's shards, cached or not, that have been {@link WorkKind#BEHIND} for the retry
+     * interval. Under load some group is always marked briefly, because a change list has overtaken its entry.
+     */
+    public long countLaggingGroups() {
+        long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getRetryNanos();
+        behindSinceNanos.values().removeIf(sinceNanos -> sinceNanos <= cutoffNanos);
+        long behindCount = IntStream.range(0, behindCounts.length)
                 .mapToLong(shard -> topology.findVoters(shard) == null ? 0 : behindCounts[shard])
                 .sum();
+        return Math.max(0, behindCount - behindSinceNanos.size());
     }
 
     /** Applies {@code record} to the replica, and appends it to the open batch. */
@@ -105,6 +118,11 @@ public final class ReplicaLog {
     private void finishRecord(Replica replica, int previousKinds) {
         if (WorkKind.BEHIND.isIn(previousKinds ^ replica.getWorkKinds())) {
             behindCounts[replica.getShard()] += WorkKind.BEHIND.isIn(previousKinds) ? -1 : 1;
+            if (WorkKind.BEHIND.isIn(previousKinds)) {
+                behindSinceNanos.remove(replica.getGroupId());
+            } else if (behindSinceNanos.size() < MAX_TIMED_BEHIND_GROUPS) {
+                behindSinceNanos.put(replica.getGroupId(), runtime.getNowNanos());
+            }
         }
         cache.markDirty(replica);
     }

@@ -206,9 +206,7 @@ public final class BatchLeader {
                 rest &= rest - 1) {
             onLocalRead.accept(proposals.getFirstProposal(rest).replica);
         }
-        if (batch.recipients.sites().skippedSites() == 0) {
-            skipping.recordVoteDelay(proposals.voters, sender.site(), runtime.getNowNanos() - proposals.startNanos);
-        }
+        skipping.recordVoteDelay(proposals.voters, sender.site(), runtime.getNowNanos() - proposals.startNanos);
         // The first notice may have reached the sender while it was loading these groups.
         sendCommitNotice(
                 batch,

@@ -295,7 +295,7 @@ public final class Replicator {
     private void hedgeLateVotes(Replica replica, Replication replication, int lateSites) {
         if (replication.skippedSites != 0) {
             runtime.countEvent(EventCounts.Event.HEDGES);
-            skipping.markLate(lateSites);
+            skipping.markLate(localVoter.getVoters(replica), lateSites);
             includeWitnesses(replica, replication);
         }
     }
@@ -428,9 +428,7 @@ public final class Replicator {
         if (replication != null && Ballots.isSame(replication.ballot, accepted.ballot())) {
             replication.votes.recordAccepted(
                     site, accepted, accepted.grantLeftMicros().isEmpty() ? 0 : clocks.getLeaseNanos());
-            if (replication.skippedSites == 0
-                    && accepted.position() == replication.sampledPosition
-                    && accepted.position() > 0) {
+            if (accepted.position() == replication.sampledPosition && accepted.position() > 0) {
                 skipping.recordVoteDelay(
                         localVoter.getVoters(replica), site, runtime.getNowNanos() - replication.timedNanos);
             }

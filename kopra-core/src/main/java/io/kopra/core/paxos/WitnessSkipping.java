@@ -1,5 +1,6 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
@@ -7,9 +8,10 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.Replica;
-import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides when an entry need not go to the witnesses. By default the full sites are the leader's nearest majority, so
@@ -18,13 +20,12 @@ import java.util.List;
 final class WitnessSkipping {
     private final NodeRuntime runtime;
     private final Topology topology;
-    /** By site, until when it is taken to be slow. */
-    private final long[] lateUntilNanos;
+    private final Map<Peer, VoteDelays> delaysByPeer = new HashMap<>();
+    private long anyLateUntilNanos;
 
     WitnessSkipping(NodeRuntime runtime, Topology topology) {
         this.runtime = runtime;
         this.topology = topology;
-        lateUntilNanos = new long[topology.getSiteCount()];
     }
 
     /** Returns the witnesses if {@code entries} can do without them, and otherwise no site. */
@@ -46,8 +47,9 @@ final class WitnessSkipping {
             return 0;
         }
         long nowNanos = runtime.getNowNanos();
-        for (int site = 0; site < lateUntilNanos.length; site++) {
-            if (SiteSets.contains(rowSites, site) && nowNanos < lateUntilNanos[site]) {
+        for (int site = 0; nowNanos < anyLateUntilNanos && site < voters.getSiteCount(); site++) {
+            Peer peer = voters.findPeer(site);
+            if (peer != null && SiteSets.contains(rowSites, site) && nowNanos < getDelays(peer).lateUntilNanos) {
                 return 0;
             }
         }
@@ -60,28 +62,58 @@ final class WitnessSkipping {
 
     /** Returns how long the leader waits for {@code sites} before it sends the entry to the witnesses after all. */
     long computeHedgeDelayNanos(VoterSet voters, int sites) {
-        Intervals intervals = runtime.intervals();
         return Math.min(
-                findLongestRoundTripMicros(voters, sites) * 1000L + intervals.getTickNanos() / 4,
-                intervals.getRetryNanos());
+                findLongestRoundTripMicros(voters, sites) * 1000L + computeMarginNanos(voters, sites),
+                runtime.intervals().getRetryNanos());
     }
 
-    /** Keeps a late site late while its votes would still cause a hedge, so that no write has to find that out. */
-    void recordVoteDelay(VoterSet voters, int site, long delayNanos) {
-        if (runtime.getNowNanos() < lateUntilNanos[site]
-                && delayNanos > computeHedgeDelayNanos(voters, SiteSets.of(site))) {
-            markLate(SiteSets.of(site));
+    /**
+     * A vote is late if it takes longer than those of the fastest of {@code sites} usually do. A delay that all of them have
+     * comes from this node or from an overload, to which the witnesses' votes would only add.
+     */
+    private long computeMarginNanos(VoterSet voters, int sites) {
+        long usualNanos = Long.MAX_VALUE;
+        for (int site = 0; site < voters.getSiteCount(); site++) {
+            VoteDelays delays = SiteSets.contains(sites, site) ? delaysByPeer.get(voters.findPeer(site)) : null;
+            usualNanos = delays == null ? usualNanos : Math.min(usualNanos, delays.estimateHighDelayNanos());
         }
+        return Math.max(runtime.intervals().getTickNanos() / 4, usualNanos == Long.MAX_VALUE ? 0 : usualNanos);
+    }
+
+    /** Also keeps a late site late while its votes would still cause a hedge, so that no write has to find that out. */
+    void recordVoteDelay(VoterSet voters, int site, long delayNanos) {
+        Peer peer = voters.findPeer(site);
+        if (peer == null) {
+            return;
+        }
+        VoteDelays delays = getDelays(peer);
+        long excessNanos = delayNanos - peer.getRoundTripMicros() * 1000L;
+        if (runtime.getNowNanos() < delays.lateUntilNanos
+                && excessNanos > computeMarginNanos(voters, voters.getLiveSites())) {
+            markLate(voters, SiteSets.of(site));
+        }
+        delays.recordDelay(excessNanos);
     }
 
     /** Notes that {@code sites} have caused a hedge, so that the next entries do not wait for them. */
-    void markLate(int sites) {
-        for (int site = 0; site < lateUntilNanos.length; site++) {
-            if (SiteSets.contains(sites, site)) {
-                lateUntilNanos[site] =
-                        runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+    void markLate(VoterSet voters, int sites) {
+        for (int site = 0; site < voters.getSiteCount(); site++) {
+            Peer peer = voters.findPeer(site);
+            if (peer != null && SiteSets.contains(sites, site)) {
+                anyLateUntilNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+                getDelays(peer).lateUntilNanos = anyLateUntilNanos;
             }
         }
+    }
+
+    private VoteDelays getDelays(Peer peer) {
+        VoteDelays delays = delaysByPeer.get(peer);
+        if (delays == null) {
+            delaysByPeer.keySet().retainAll(topology.getPeers());
+            delays = new VoteDelays();
+            delaysByPeer.put(peer, delays);
+        }
+        return delays;
     }
 
     private int findLongestRoundTripMicros(VoterSet voters, int sites) {

@@ -35,6 +35,22 @@ class SlowVoterScenarioTest {
                 .hasSize(2 * groupIds.size());
     }
 
+    @Test
+    void delayThatAllVotersHaveSendsNothingToTheWitnesses() {
+        writeEachGroup();
+        script.addRule(transmission -> transmission.delayFrame(LEASE_NANOS / 50));
+        for (int round = 0; round < 3; round++) {
+            writeEachGroup();
+        }
+
+        script.sentMessages.clear();
+        writeEachGroup();
+
+        assertThat(script.sentMessages)
+                .filteredOn(ScriptedCluster.SentMessage::isAccept)
+                .hasSize(2 * groupIds.size());
+    }
+
     /** Takes one lease duration. */
     private void writeEachGroup() {
         for (String groupId : groupIds) {

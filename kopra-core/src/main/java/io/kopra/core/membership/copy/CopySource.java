@@ -1,6 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;

@@ -53,12 +53,23 @@ final class TreeUpdate {
         if (root == null) {
             addChanges(null);
         } else if (root.level() == 0 && writer.isVictim(root)) {
-            // A moved page is listed with its first key, which no parent has in this case.
-            rewritePage(root, null);
+            moveRootLeaf(root);
         } else {
             updateSubtree(root, Keys.EMPTY, null);
         }
         return builder.finishTree();
+    }
+
+    /** A moved page is listed with its first key, which no parent has in this case. Only a changed one is compressed again. */
+    private void moveRootLeaf(PageRef root) throws IOException {
+        reader.segments().getSegment(root).readAhead(root.getOffset(), root.storedBytes());
+        if (changes.isValid) {
+            rewritePage(root, null);
+            return;
+        }
+        try (Page page = reader.readPage(root, Access.CHECKPOINT)) {
+            updateSubtree(root, page.copyKey(0), null);
+        }
     }
 
     /** The subtree's keys are at least {@code firstKey}, and below {@code end} unless that is null. */

@@ -12,10 +12,12 @@ import io.kopra.core.environment.HeapDiskProof;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.read.SimpleRead;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
@@ -25,11 +27,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node whose events and worker jobs run on the caller's thread, and what they cost. */
 final class MeteredNode implements Workers {
@@ -46,6 +50,12 @@ final class MeteredNode implements Workers {
     private ClockEvidence evidence = ClockEvidence.getDefaultInstance();
 
     private final MemoryStorage storage = new MemoryStorage(count -> meter.walRecordCount += count);
+    private final List<SimpleRead> queuedReads = new ArrayList<>();
+    private final Map<SimpleRead, Consumer<Response>> readReceivers = new HashMap<>();
+
+    /** The work of clients, which runs after the measurement. */
+    private final List<Runnable> clientActions = new ArrayList<>();
+
     private final List<Frame> sentFrames = new ArrayList<>();
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
 
@@ -91,13 +101,42 @@ final class MeteredNode implements Workers {
     }
 
     void queueRequest(Request request, Consumer<Response> onResponse) {
-        events.add(() -> node.submitCall(
-                Call.newBuilder().setRequest(request).setClockEvidence(evidence).build(), onResponse));
+        byte[] encodedRequest = request.toByteArray();
+        SimpleRead read = SimpleRead.tryDecodeRequest(encodedRequest, 0, encodedRequest.length);
+        if (read == null) {
+            events.add(() -> submitRequest(request, onResponse));
+        } else {
+            queuedReads.add(read);
+            readReceivers.put(read, onResponse);
+        }
+    }
+
+    private void submitRequest(Request request, Consumer<Response> onResponse) {
+        node.submitCall(
+                Call.newBuilder().setRequest(request).setClockEvidence(evidence).build(), onResponse);
+    }
+
+    private void finishReads(List<SimpleRead> reads, List<@Nullable ByteString> responses) {
+        for (int index = 0; index < reads.size(); index++) {
+            Consumer<Response> receiver = Objects.requireNonNull(readReceivers.remove(reads.get(index)));
+            ByteString response = responses.get(index);
+            if (response == null) {
+                submitRequest(reads.get(index).toRequest(), receiver);
+            } else {
+                clientActions.add(() -> receiver.accept(StoredMessages.parseMessage(Response.parser(), response)));
+            }
+        }
     }
 
     void runIteration() {
         evidence = clientClock.recordMessage(clock.getMonotonicNanos());
         storage.applyBatches(events::add);
+        if (!queuedReads.isEmpty()) {
+            List<SimpleRead> reads = List.copyOf(queuedReads);
+            queuedReads.clear();
+            events.add(() -> node.serveSimpleReads(
+                    Call.newBuilder().setClockEvidence(evidence).build(), reads, this::finishReads));
+        }
         meter.cpuNanos -= THREADS.getCurrentThreadCpuTime();
         long startBytes = THREADS.getCurrentThreadAllocatedBytes();
         for (Runnable event; (event = events.poll()) != null; ) {
@@ -112,6 +151,8 @@ final class MeteredNode implements Workers {
                     + frame.getNodeMessagesCount();
         }
         sentFrames.clear();
+        clientActions.forEach(Runnable::run);
+        clientActions.clear();
     }
 
     @Override

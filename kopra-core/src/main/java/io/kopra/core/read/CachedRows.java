@@ -20,12 +20,20 @@ import org.jspecify.annotations.Nullable;
 final class CachedRows {
     static final int MAX_QUERIES = 16;
 
+    // Every read searches the unwritten effects again. Beyond these limits, reads share that work in ReadBatcher.
+    private static final int MAX_UNWRITTEN_EFFECTS = 4;
+    private static final int MAX_UNWRITTEN_BYTES = 4 << 10;
+
     /** The user rows of a group, at the client position {@code position}. */
-    record Source(int shard, RowSpace space, long position) {
+    record Source(int shard, RowSpace space, long position, List<ByteString> unwrittenEffects) {
         /** Returns null if a read of the replica's rows needs a worker. */
         static @Nullable Source fromReplica(Replica replica, long position) {
-            return replica.hasRows() && replica.countUnwrittenEffects() == 0
-                    ? new Source(replica.getShard(), RowSpace.getUserSpace(replica.getState()), position)
+            return replica.hasRows() && !replica.exceedsUnwrittenEffects(MAX_UNWRITTEN_EFFECTS, MAX_UNWRITTEN_BYTES)
+                    ? new Source(
+                            replica.getShard(),
+                            RowSpace.getUserSpace(replica.getState()),
+                            position,
+                            replica.copyUnwrittenEffects())
                     : null;
         }
     }
@@ -57,7 +65,10 @@ final class CachedRows {
     ByteString tryExecuteQueries(
             StoreSnapshot snapshot, byte[] groupKey, Source source, long requestId, List<RowQuery> queries) {
         encoder.startResponse(requestId, source.position());
-        try (GroupRows rows = snapshot.openGroup(groupKey, ReadMode.CACHE_ONLY)) {
+        try (GroupRows storedRows = snapshot.openGroup(groupKey, ReadMode.CACHE_ONLY)) {
+            GroupRows rows = source.unwrittenEffects().isEmpty()
+                    ? storedRows
+                    : new OverlaidRows(storedRows, source.space(), source.unwrittenEffects());
             for (int index = 0; index < queries.size(); index++) {
                 executeQuery(queries.get(index), source.space().getPrefixByte(), rows);
             }

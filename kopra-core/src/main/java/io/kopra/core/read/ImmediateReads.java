@@ -107,7 +107,10 @@ final class ImmediateReads {
         confirmed.addRead(
                 read,
                 new CachedRows.Source(
-                        shard, RowSpace.getUserSpace(group.usesAlternateRows()), shardOffset + group.position()),
+                        shard,
+                        RowSpace.getUserSpace(group.usesAlternateRows()),
+                        shardOffset + group.position(),
+                        List.of()),
                 currentReads.recordLocalRead(read.getGroupId(), group));
         return true;
     }

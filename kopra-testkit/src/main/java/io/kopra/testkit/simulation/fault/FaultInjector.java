@@ -28,6 +28,9 @@ public final class FaultInjector {
         if (random.nextBoolean()) {
             FaultKind.CLOCK_DRIFT.injectFault(createFault(FaultKind.CLOCK_DRIFT.name()));
         }
+        if (random.drawChance(0.2)) {
+            FaultKind.WORKER_BURSTS.injectFault(createFault(FaultKind.WORKER_BURSTS.name()));
+        }
         List<FaultKind> allKinds = List.of(FaultKind.values());
         List<FaultKind> kinds = random.drawElements(allKinds, (int) random.drawLogUniform(3, allKinds.size()));
         for (long i = random.drawLogUniform(6, 50); i > 0; i--) {

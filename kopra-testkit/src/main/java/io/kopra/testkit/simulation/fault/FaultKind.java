@@ -15,6 +15,7 @@ public enum FaultKind {
     PAUSE(ProcessFaults::pauseProcesses),
     PAUSE_INSIDE_ITERATION(ProcessFaults::pauseInsideIteration),
     SLOW_WORKERS(ProcessFaults::slowWorkers),
+    WORKER_BURSTS(ProcessFaults::finishJobsInBursts),
     CLOCK_DRIFT(ProcessFaults::driftClocks),
     STOPPED_CLOCK(ClockFaults::pauseWithClocks),
     FAST_CLOCK(ClockFaults::accelerateClock),

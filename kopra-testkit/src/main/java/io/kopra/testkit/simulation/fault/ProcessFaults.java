@@ -107,6 +107,28 @@ final class ProcessFaults {
         fault.damageVictims(machine -> machine.getHardware().slowWorkers.addDelay(fault.drawDurationNanos(0.05, 2)));
     }
 
+    /** Has many jobs finish in one iteration, as under load, so that a batch has the proposals of several groups. */
+    static void finishJobsInBursts(Fault fault) {
+        fault.extendToEndOfPhase();
+        Fault wait = fault.createPart();
+        fault.cluster
+                .getMachines()
+                .forEach(machine ->
+                        wait.addUndoAction(machine.getHardware().hungWorkers.addHold()));
+        fault.scheduleAfter(fault.drawDurationNanos(0.03, 0.3), () -> {
+            Fault burst = fault.createPart();
+            fault.cluster
+                    .getMachines()
+                    .forEach(machine ->
+                            burst.addUndoAction(machine.getHardware().pause.addHold()));
+            wait.endFault();
+            fault.scheduleAfter(2 * fault.cluster.getSettings().latency().maxWorkerNanos(), () -> {
+                burst.endFault();
+                finishJobsInBursts(fault);
+            });
+        });
+    }
+
     /** Sets each clock to one edge of the permitted drift, for the rest of the run. */
     static void driftClocks(Fault fault) {
         double maxDrift = fault.cluster.getSettings().timing().maxClockDrift();

@@ -104,15 +104,22 @@ public final class Acceptor {
         }
         int knownCount = (int)
                 Math.min(nextPosition - accept.firstPosition(), accept.entries().size());
-        List<Entry> newEntries =
-                accept.entries().subList(knownCount, accept.entries().size());
-        replicaLog.logAccept(replica, ballot, nextPosition, newEntries);
+        boolean hasNewEntries = knownCount < accept.entries().size();
+        if (accept.firstPosition() == nextPosition) {
+            replicaLog.logAccept(replica, accept);
+        } else {
+            replicaLog.logAccept(
+                    replica,
+                    ballot,
+                    nextPosition,
+                    accept.entries().subList(knownCount, accept.entries().size()));
+        }
         RecipientSites recipients =
                 new RecipientSites(accept.readerSites(), accept.successorSites(), accept.skippedSites());
         if (accept.batchId() == Accept.NO_BATCH
-                || newEntries.isEmpty()
+                || !hasNewEntries
                 || !batchFollower.tryAddProposal(replica, accept, recipients)) {
-            votes.sendVoteAfterSync(replica, !newEntries.isEmpty(), recipients);
+            votes.sendVoteAfterSync(replica, hasNewEntries, recipients);
         }
         if (retention.logProgress(replica, accept.commitPosition(), accept.stablePosition())) {
             retention.reportApplied(replica, ballot.getSite());

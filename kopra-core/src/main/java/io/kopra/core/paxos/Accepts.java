@@ -5,23 +5,30 @@ import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.FieldWriter;
+import io.kopra.core.wire.RecordCodec;
 import java.util.List;
 
 /** Builds a leader's {@link Accept} messages from its log. */
 final class Accepts {
-    private Accepts() {}
+    private final FieldWriter records = new FieldWriter();
 
-    /** Returns the log from {@code firstPosition} on, in no batch. */
-    static Accept createAccept(
-            Replica replica, long firstPosition, RecipientSites recipients, boolean usesDiskReserve) {
+    /** Returns a message, in no batch, for {@code entries}, which end the leader's log or are about to. */
+    Accept createAccept(
+            Replica replica,
+            long firstPosition,
+            List<Entry> entries,
+            RecipientSites recipients,
+            boolean usesDiskReserve) {
         boolean permitsSkip = recipients.skippedSites() == 0
                 && firstPosition == replica.getStablePosition() + 1
                 && firstPosition == replica.getCommitPosition() + 1;
+        RecordCodec.writeAccept(records, replica.getGroupId(), replica.getPromisedBallot(), firstPosition, entries);
         return new Accept(
                 replica.getGroupId(),
                 replica.getPromisedBallot(),
                 firstPosition,
-                replica.copyEntriesFrom(firstPosition),
+                entries,
                 replica.getCommitPosition(),
                 replica.getStablePosition(),
                 recipients.readerSites(),
@@ -29,6 +36,7 @@ final class Accepts {
                 recipients.skippedSites(),
                 usesDiskReserve,
                 permitsSkip ? replica.getState() : null,
+                records.takeBytes(),
                 Accept.NO_BATCH,
                 0);
     }

@@ -114,6 +114,13 @@ final class ProposalBatch {
         Replica.prefetchReplicas(replicas);
     }
 
+    /** Like {@link #prefetchProposals}, for the replicas' own fields. */
+    void prefetchFields(long indexes) {
+        for (long rest = indexes; rest != 0; rest &= rest - 1) {
+            getFirstProposal(rest).replica.prefetchFields();
+        }
+    }
+
     void collectReplicas(long indexes, List<Replica> replicas) {
         for (long rest = indexes; rest != 0; rest &= rest - 1) {
             replicas.add(getFirstProposal(rest).replica);

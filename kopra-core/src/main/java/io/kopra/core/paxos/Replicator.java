@@ -89,6 +89,7 @@ public final class Replicator {
     private final WitnessSkipping skipping;
     private final ReplicaLog replicaLog;
     private final BatchLeader batchLeader;
+    private final Accepts accepts = new Accepts();
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
     public Replicator(
@@ -181,13 +182,18 @@ public final class Replicator {
         Placement placement = replica.getPlacement();
         RecipientSites sites =
                 new RecipientSites(placement.getReaderSites(), placement.getSuccessorSites(), skippedSites);
-        long firstPosition = replica.getLastPosition() + 1;
-        replicaLog.logAccept(replica, replica.getPromisedBallot(), firstPosition, entries);
+        Accept accept = accepts.createAccept(
+                replica,
+                replica.getLastPosition() + 1,
+                entries,
+                sites,
+                !voters.hasWritableMajority(runtime.isDiskFull()));
+        replicaLog.logAccept(replica, accept);
         batchLeader.sendProposal(
                 replica,
                 new BatchLeader.Recipients(
                         voters, sites, placement.getFullSites(), voters.getStandbyPeerSites(replica.getShard())),
-                Accepts.createAccept(replica, firstPosition, sites, !voters.hasWritableMajority(runtime.isDiskFull())));
+                accept);
         return true;
     }
 
@@ -199,12 +205,14 @@ public final class Replicator {
                 || !SiteSets.contains(placement.getFullSites(), localVoter.getSite())) {
             return false;
         }
+        int payloadBytes = 0;
         for (Entry entry : entries) {
             if (!entry.getState().getPlacement().equals(placement)) {
                 return false;
             }
+            payloadBytes += entry.getEffects().size();
         }
-        return Messenger.selectLane(Math.toIntExact(Accepts.countBytes(entries))) == Lane.LIVE;
+        return Messenger.selectLane(payloadBytes) == Lane.LIVE;
     }
 
     private void proposeSeparately(Replica replica, List<Entry> entries) {
@@ -412,9 +420,10 @@ public final class Replicator {
     }
 
     private Accept createAccept(Replica replica, long firstPosition, int skippedSites) {
-        return Accepts.createAccept(
+        return accepts.createAccept(
                 replica,
                 firstPosition,
+                replica.copyEntriesFrom(firstPosition),
                 Accepts.computeRecipients(replica, replica.getLastPosition(), List.of(), skippedSites),
                 !localVoter.getVoters(replica).hasWritableMajority(runtime.isDiskFull()));
     }

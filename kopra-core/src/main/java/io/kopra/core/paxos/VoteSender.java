@@ -62,6 +62,7 @@ public final class VoteSender {
      * have been released, or whose epoch has ended, get a vote of their own instead.
      */
     BatchNotice createBatchVote(ProposalBatch batch, long indexes) {
+        batch.prefetchFields(indexes);
         long votedIndexes = 0;
         long servedReadIndexes = 0;
         for (long rest = indexes; rest != 0; rest &= rest - 1) {

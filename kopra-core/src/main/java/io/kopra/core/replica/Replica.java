@@ -315,7 +315,7 @@ public final class Replica {
     }
 
     /** Loads a field in each of this object's cache lines. */
-    void prefetchFields() {
+    public void prefetchFields() {
         CacheLines.retainLoad(
                 shard + commitPosition + storedStart + evictionTicket + pinCount + (activity == null ? 0 : 1));
     }

@@ -96,6 +96,15 @@ final class ReplicaEvictor {
     }
 
     void evictReplicas(boolean canWriteBack) {
+        List<Replica> dirtyReplicas = new ArrayList<>();
+        removeIdleReplicas(canWriteBack, dirtyReplicas);
+        writer.prefetchHeaders(dirtyReplicas);
+        Replica.prefetchReplicas(dirtyReplicas);
+        dirtyReplicas.forEach(this::startEviction);
+    }
+
+    /** Evicts the idle replicas that are stored, and moves the others to {@code dirtyReplicas}. */
+    private void removeIdleReplicas(boolean canWriteBack, List<Replica> dirtyReplicas) {
         int maxCachedGroups = runtime.settings().capacity().maxCachedGroups();
         int visitCount = Math.min(evictionQueue.getSize(), 4 * ReplicaWriter.MAX_WRITE_BACKS_PER_BATCH);
         long nowNanos = runtime.getNowNanos();
@@ -117,7 +126,7 @@ final class ReplicaEvictor {
                 replicas.removeReplica(replica);
             } else if (canWriteBack) {
                 evictionQueue.removeFirst();
-                startEviction(replica);
+                dirtyReplicas.add(replica);
             } else {
                 batches.startLinger(); // Opens a batch, whose submission continues the eviction.
                 return;

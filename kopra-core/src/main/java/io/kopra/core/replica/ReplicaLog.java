@@ -10,6 +10,7 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.RecordCodec;
 import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayDeque;
@@ -104,6 +105,14 @@ public final class ReplicaLog {
         int previousKinds = replica.getWorkKinds();
         replica.applyAccept(ballot, firstPosition, entries);
         RecordCodec.writeAccept(batches.startRecord(), replica.getGroupId(), ballot, firstPosition, entries);
+        finishRecord(replica, previousKinds);
+    }
+
+    /** Like {@link #logRecord}, for a vote for all entries of {@code accept}. */
+    public void logAccept(Replica replica, Accept accept) {
+        int previousKinds = replica.getWorkKinds();
+        replica.applyAccept(accept.ballot(), accept.firstPosition(), accept.entries());
+        batches.startRecord().appendFields(accept.walRecord());
         finishRecord(replica, previousKinds);
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.wire;
 
+import com.google.protobuf.ByteString;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedSites the witnesses that do not get this message. Change lists for them omit it.
  * @param usesDiskReserve too few voters have free disk space, so those without must accept as well
  * @param stableState present if everything before {@code firstPosition} is stable, so that a witness can skip to there
+ * @param walRecord the first four components as a record of {@link RecordCodec}, which every voter logs unchanged
  * @param batchId the batch whose {@link BatchNotice}s refer to this message by {@code batchIndex}, or {@link #NO_BATCH}
  */
 public record Accept(
@@ -29,6 +31,7 @@ public record Accept(
         int skippedSites,
         boolean usesDiskReserve,
         @Nullable GroupState stableState,
+        ByteString walRecord,
         long batchId,
         int batchIndex)
         implements ReplicaMessage {
@@ -47,6 +50,7 @@ public record Accept(
                 skippedSites,
                 usesDiskReserve,
                 stableState,
+                walRecord,
                 newBatchId,
                 newBatchIndex);
     }
@@ -58,19 +62,12 @@ public record Accept(
 
     @Override
     public int getPayloadBytes() {
-        int byteCount = 0;
-        for (Entry entry : entries) {
-            byteCount += entry.getSerializedSize();
-        }
-        return byteCount;
+        return walRecord.size();
     }
 
     @Override
     public void writeFields(FieldWriter output) {
-        output.writeString(groupId)
-                .writeBallot(ballot)
-                .writeLong(firstPosition)
-                .writeEntries(entries)
+        output.writeBytes(walRecord)
                 .writeLong(commitPosition)
                 .writeLong(stablePosition)
                 .writeInt(readerSites)
@@ -85,11 +82,13 @@ public record Accept(
     }
 
     static Accept readFields(FieldReader input) {
+        ByteString walRecord = input.readBytes();
+        FieldReader record = RecordCodec.openAccept(walRecord);
         return new Accept(
-                input.readString(),
-                input.readBallot(),
-                input.readLong(),
-                input.readEntries(),
+                record.readString(),
+                record.readBallot(),
+                record.readLong(),
+                record.readEntries(),
                 input.readLong(),
                 input.readLong(),
                 input.readInt(),
@@ -97,6 +96,7 @@ public record Accept(
                 input.readInt(),
                 input.readBoolean(),
                 input.readBoolean() ? input.readMessage(GroupState.parser()) : null,
+                walRecord,
                 input.readLong(),
                 input.readInt());
     }

@@ -67,14 +67,18 @@ public final class FieldWriter {
     }
 
     public FieldWriter writeBytes(ByteString value) {
-        if (value.size() >= MIN_SHARED_BYTES) {
-            writeInt(value.size());
+        return writeInt(value.size()).appendFields(value);
+    }
+
+    /** Appends {@code fields}, which are already encoded. */
+    public FieldWriter appendFields(ByteString fields) {
+        if (fields.size() >= MIN_SHARED_BYTES) {
             finishPiece();
-            addPiece(value);
+            addPiece(fields);
             return this;
         }
         try {
-            reserveBytes(MAX_VARINT_BYTES + value.size()).writeBytesNoTag(value);
+            reserveBytes(fields.size()).writeRawBytes(fields);
             return this;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

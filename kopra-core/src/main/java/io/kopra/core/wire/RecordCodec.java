@@ -35,6 +35,16 @@ public final class RecordCodec {
                 .writeEntries(entries);
     }
 
+    /** Returns a reader of the fields that {@link #writeAccept} has written to {@code record}. */
+    static FieldReader openAccept(ByteString record) {
+        FieldReader input = new FieldReader(record);
+        int kind = input.readInt();
+        if (kind != ACCEPT) {
+            throw new InvariantViolationError("Record is not an accept: kind=" + kind);
+        }
+        return input;
+    }
+
     /** Writes a record that has only the two positions. */
     public static void writeProgress(FieldWriter output, String groupId, long commitPosition, long stablePosition) {
         output.writeInt(PROGRESS).writeString(groupId).writeLong(commitPosition).writeLong(stablePosition);

@@ -25,6 +25,10 @@ public final class RecentRecords {
         nextIndex = nextIndex + 1 == sequences.length ? 0 : nextIndex + 1;
     }
 
+    public long getLastSequence() {
+        return sequences[Math.floorMod(nextIndex - 1, sequences.length)];
+    }
+
     void forgetBatches(long lastSequence) {
         forgottenSequence = Math.max(forgottenSequence, lastSequence);
     }

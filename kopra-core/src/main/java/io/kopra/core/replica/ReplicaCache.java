@@ -203,9 +203,13 @@ public final class ReplicaCache {
         replica.isCold = replica.lastSequence <= batches.getAgedSequence();
     }
 
-    /** Like {@link RecentRecords#findKeyPrefixes}, and also null unless the store has all {@link StoreKeys#UNDECIDED_GROUPS}. */
-    public long @Nullable [] findChangedPrefixes(long cursor) {
-        return hasUndecidedIndex ? recentRecords.findKeyPrefixes(cursor) : null;
+    public RecentRecords getRecentRecords() {
+        return recentRecords;
+    }
+
+    /** Returns whether the store has all {@link StoreKeys#UNDECIDED_GROUPS}. */
+    public boolean hasUndecidedIndex() {
+        return hasUndecidedIndex;
     }
 
     /** Notes that the open batch holds a record of the replica. */

@@ -136,6 +136,45 @@ class StartupScenarioTest {
                 .containsExactly("a", isPromise ? 0L : 2L);
     }
 
+    @Test
+    void nodeFetchesAnOldTailThatItsPeerCommitsBetweenItsSummaryAndItsListing() {
+        Set<Integer> unreachedSites = new HashSet<>(List.of(C, D, E));
+        script.dropMessages(
+                sent -> sent.message().getGroupId().equals(GROUP_ID) && unreachedSites.contains(sent.receiverSite()));
+        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(2 * ROUND_TRIP_NANOS);
+        unreachedSites.add(B);
+        script.runFor(LEASE_NANOS);
+        script.createGroups(List.of("later"));
+        script.runFor(LEASE_NANOS);
+        MachineData.Backup backup = getData(C).createBackup();
+        Runnable reveal = hideProgress(List.of(C));
+        unreachedSites.remove(C);
+        script.awaitSuccesses(List.of(write));
+        unreachedSites.add(C);
+        Set<Integer> askedSites = new HashSet<>();
+        Runnable allowListings = script.addRule(transmission -> {
+            if (transmission.getFrame().getNodeMessagesList().stream()
+                    .anyMatch(message -> message.getMembership().hasCopyRequest())) {
+                askedSites.add(transmission.getReceiver().getSite());
+                transmission.dropFrame();
+            }
+        });
+        separateMembers(A, C);
+        getData(C).restoreBackup(backup, false).run();
+        reveal.run();
+        script.runUntil(() -> askedSites.contains(B));
+
+        unreachedSites.remove(B);
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, B).getCommitPosition()).isEqualTo(2);
+        script.getMachine(B).runOnNode(node -> node.storeAllGroups(allowListings));
+        awaitRunning(C);
+
+        assertThat(getStatus(C).getMemberId()).isEqualTo(3);
+        assertThat(script.describeReplica(GROUP_ID, C).getLastPosition()).isEqualTo(2);
+    }
+
     /** The two incarnations' requests wait for the same checkpoint of each peer. */
     @Test
     void resyncEndsAfterARestartInTheMiddleOfAnEarlierOne() {

@@ -141,7 +141,9 @@ public final class CopySource {
 
     private void listHeaders(Member joiner, CopyRequest request) {
         boolean isDiskVerified = topology.isDiskVerified();
-        ScopeIndex index = request.hasResyncScope() ? checkpoints.findScopeIndex(request.getResyncScope()) : null;
+        ScopeIndex index = request.hasResyncScope()
+                ? checkpoints.findScopeIndex(request.getResyncScope(), request.getShard(), request.getShard() + 1)
+                : null;
         runtime.queryStore(snapshot -> readHeaders(snapshot, request, index), page -> {
             if (!isSourceFor(joiner, request)) {
                 return;

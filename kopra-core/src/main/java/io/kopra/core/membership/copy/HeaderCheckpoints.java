@@ -27,8 +27,8 @@ public final class HeaderCheckpoints {
     /** For each incarnation that resyncs, the first checkpoint that started after its first request. */
     private final LinkedHashMap<Long, Long> minIndexesByRunId = new LinkedHashMap<>();
 
-    /** By cursor. Each dates from after the {@link #stored} checkpoint. */
-    private final Map<Long, ScopeIndex> scopeIndexes = new HashMap<>();
+    /** By cursor, for the resyncs since the last checkpoint. */
+    private final Map<Long, ChangedGroups> changedGroups = new HashMap<>();
 
     private List<Runnable> waitingRequests = new ArrayList<>();
     private Checkpoint stored = new Checkpoint(0, 0, false);
@@ -67,13 +67,15 @@ public final class HeaderCheckpoints {
         }
     }
 
-    /** For a resync that is not deferred: returns the index of its groups, or null if only a scan of all headers finds them. */
+    /** Like {@link ChangedGroups#createIndex}, for a resync that is not deferred. Without an index, the caller scans all headers. */
     @Nullable
-    ScopeIndex findScopeIndex(ResyncScope scope) {
-        return scopeIndexes.computeIfAbsent(scope.getCursor(), cursor -> {
-            long[] changedPrefixes = replicas.findChangedPrefixes(cursor);
-            return changedPrefixes == null ? null : new ScopeIndex(changedPrefixes);
-        });
+    ScopeIndex findScopeIndex(ResyncScope scope, int firstShard, int endShard) {
+        if (!replicas.hasUndecidedIndex()) {
+            return null;
+        }
+        return changedGroups
+                .computeIfAbsent(scope.getCursor(), cursor -> new ChangedGroups(replicas.getRecentRecords(), cursor))
+                .createIndex(firstShard, endShard);
     }
 
     private long registerResync(long runId) {
@@ -88,7 +90,7 @@ public final class HeaderCheckpoints {
                 new Checkpoint(++startedCount, topology.getShardMap().getVersion(), topology.isDiskVerified());
         replicas.storeAllReplicas(() -> {
             stored = checkpoint;
-            scopeIndexes.clear();
+            changedGroups.clear();
             List<Runnable> requests = waitingRequests;
             waitingRequests = new ArrayList<>();
             requests.forEach(Runnable::run);

@@ -88,7 +88,8 @@ final class ResyncSummaries {
                             .setTerms(terms.getTable())
                             .setIsDiskVerified(isDiskVerified));
             scansByMemberId.put(memberId, scan);
-            ScopeIndex index = checkpoints.findScopeIndex(scope);
+            ScopeIndex index =
+                    checkpoints.findScopeIndex(scope, 0, topology.getShardMap().getShardsCount());
             if (index == null) {
                 runtime.countEvent(EventCounts.Event.RESYNC_SCANS);
                 continueScan(memberId, scan, StoreKeys.createShardKey(0));

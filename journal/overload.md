@@ -156,3 +156,42 @@ The first row's ramp was cold and ended early. In the others, capacity is the be
 - **Two first overloads missed 80%.** The JIT compiler took up to a third of the core in some of the worst seconds, but not in all.
 - **The backlog was gone after the first second** in each log that I read. The later dips are single seconds, and occur before an overload too. I blamed the collector, whose log has one long
   pause, and then the compiler, whose lower priority did not remove them. The hypervisor took 9% as much time from that vCPU as it ran. The cause is not established.
+
+## Twice the capacity on five machines
+
+Five four-core virtual machines ran `mail` on 100,000 groups at 60,000 a second, with 210,000 for 30 s. One run each.
+
+The loop served peers before clients, but gave every queue one event in each iteration. One event is one socket read, and a client's holds
+hundreds of requests. So an overloaded node kept admitting work while its peers' frames waited for over a second. That is past the times
+at which entries are sent again, listed, marked and fetched, and at which leases lapse. **Now an iteration that peers' frames fill serves no
+client,** up to seven times in a row.
+
+| | Before | Peers first |
+|---|---|---|
+| Commits a second in the surge | 16,000 | 21,400 |
+| Listed changes; fetches; reads that asked a majority | 3.7 million; 88,000; 120,000 | 9,000; 3,700; 1,600 |
+| Dropped frames; most lagging groups | 1,152; 196,000 | 0; under 300 |
+| From the end of the surge to the earlier share in budget | 6 s | 2 s |
+
+Both served about 180,000 transactions a second, so that figure alone hides the fault: the reads that replace a refused write are cheap.
+
+| Option | Verdict |
+|---|---|
+| Equal time for peers and clients | It delays votes, so leaders hedge and the node falls further behind. Not built |
+| Refuse before decoding | Decoding and refusing were about 2% of the profile. Not built |
+| A shorter wait in the client, or the newest request first | I expected the client's queue to set the recovery time. It drains in 2 s, and either change would fail closed loops. Not built |
+
+## A burst is not an overload
+
+A failover leaves the successor up to a second of requests. The 250 ms rule refused 31,000 to 51,000 of them, and two late ticks shrank the
+write window, which refused 5,000 to 10,000 writes. Each refusal shrank a client's window, so the node then had spare time while requests
+waited in the client, and the longest stall reached 5.9 s. [failover.md](failover.md) had found these rules right, because the loop really was
+that far behind. But a queue of undecoded bytes costs nothing, keeps its order, and no longer delays peers.
+
+| Rule | A burst | After that |
+|---|---|---|
+| A request's wait for the loop (`QueueDelayLimit`) | 1 s, for 3 s | 250 ms |
+| The delay to a majority (`WriteWindow`) | 300 ms, for four ticks | 100 ms |
+
+With the first alone, the successor's backlog ended 5 s after the cut instead of 6 to 7, and its worst second had a p99 of 3.7 s. With both, and on
+other machines, it refused nothing.

@@ -170,7 +170,9 @@ public final class BackgroundRepair {
         pacer.getRate().recordStep(startNanos, runtime.getNowNanos(), !pacer.hasBackgroundCredit());
         isBusy |= !pacer.hasBackgroundCredit();
         if (isBusy) {
-            pacer.getRate().recordPressure(liveLatency.pollPressure());
+            double pressure = liveLatency.pollPressure();
+            boolean ignoresPressure = pacer.getRate().isBelowStandbyRate() && stream.isOnStandbyWithoutOverload();
+            pacer.getRate().recordPressure(ignoresPressure ? 0 : pressure);
         }
         isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
         if (isStepScheduled) {

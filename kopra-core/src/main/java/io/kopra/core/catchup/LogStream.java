@@ -38,6 +38,8 @@ public final class LogStream {
     /** While the peers' event loops are below this, they and this node have the capacity to repair groups on demand. */
     private static final int LIGHT_LOAD_CPU_PERCENT = 50;
 
+    private static final int SATURATED_CPU_PERCENT = 90;
+
     /** The progress through one slice, which has one page in flight at a time. */
     private static final class Transfer {
         final ShardSlice slice;
@@ -142,6 +144,17 @@ public final class LogStream {
             transfers.remove();
         }
         standby.activateShards(isLoadLight() ? topology.getShardMap().getShardsCount() : getFirstLaggingShard());
+    }
+
+    /** Returns whether some shard is on standby, while no peer is saturated or slow and this node is not slow. */
+    boolean isOnStandbyWithoutOverload() {
+        return standby.getShardCount() > 0
+                && loadMonitor.countLateTicks(2) < 2
+                && topology.getPeers().stream()
+                        .filter(Peer::isResponsive)
+                        .map(loadMonitor::getReport)
+                        .noneMatch(report ->
+                                report.getLoopCpuPercent() >= SATURATED_CPU_PERCENT || LoadMonitor.isSlow(report));
     }
 
     /** A standby costs requests a longer round trip, which only a busy cluster gains from. */

@@ -256,10 +256,10 @@ public final class Replicator {
             return 0;
         }
         VoterSet voters = localVoter.getVoters(replica);
-        return Placements.getRowSites(replica.getPlacement())
-                & voters.getLiveSites()
-                & ~voters.getStandbySites(replica.getShard())
-                & ~grantor.findCaughtUpSites(voters);
+        int rowSites = Placements.getRowSites(replica.getPlacement());
+        // While a full site is absent, the entries are retained for that one, whatever the lists of the others hold.
+        int absentSites = ~voters.getLiveSites() | voters.getStandbyPeerSites(replica.getShard());
+        return (rowSites & absentSites) != 0 ? 0 : rowSites & ~grantor.findCaughtUpSites(voters);
     }
 
     /** Returns the standby sites that get no message about the group before a retry, because no commit waits for them. */

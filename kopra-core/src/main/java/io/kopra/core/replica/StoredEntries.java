@@ -24,7 +24,7 @@ public final class StoredEntries {
     static final StoredEntries NO_RUNS = new StoredEntries(new long[0]);
 
     /** Keeps a header small enough for its cache. The last run of a busy group grows inside the tree instead. */
-    private static final int MAX_RUN_COUNT = 6;
+    private static final int MAX_RUN_COUNT = 32;
 
     /** The sequence of a run that is in {@link Table#ENTRIES}, because an entry of it is too large for a row. */
     private static final long TABLE_SEQUENCE = 0;

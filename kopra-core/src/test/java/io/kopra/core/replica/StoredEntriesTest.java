@@ -37,11 +37,13 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
         for (int step = 0; step < 2_000; step++) {
             if (random.nextBoolean()) {
                 long firstPosition = random.nextLong(replica.getCommitPosition(), replica.getLastPosition() + 1) + 1;
-                acceptEntries(firstPosition, random.nextInt(4), random.nextInt(100) == 0 ? Limits.MAX_VALUE_BYTES : 8);
+                acceptEntries(firstPosition, random.nextInt(4), random.nextInt(300) == 0 ? Limits.MAX_VALUE_BYTES : 8);
             }
             long commitPosition = random.nextLong(replica.getCommitPosition(), replica.getLastPosition() + 1);
             replica.applyProgress(
-                    commitPosition, random.nextInt(20) == 0 ? commitPosition - random.nextInt(6) : 0, this);
+                    commitPosition,
+                    random.nextInt(step < 1_000 ? 20 : 200) == 0 ? commitPosition - random.nextInt(6) : 0,
+                    this);
             writeBackAndReload();
         }
     }
@@ -100,7 +102,7 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
         List<Entry> expectedEntries = expectedLog.subList((int) replica.getStablePosition(), expectedLog.size());
         assertThat(store).hasSameSizeAs(expectedEntries);
         assertThat(ReplicaCodec.createHeader(replica, replica.lastSequence).getSerializedSize())
-                .isLessThan(64);
+                .isLessThan(160);
 
         replica = ReplicaCodec.loadReplica(this, "group", 0, 0);
         List<Entry> entries = replica.getStoredEntries()

@@ -57,6 +57,22 @@ class ReturnScenarioTest {
     }
 
     @Test
+    void writesDuringTheOutageCarryNoRetainedEntriesToASiteWithAnUnreadList() {
+        writeDuringOutage(C);
+        script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.BACKLOG_PAGE));
+        script.dropMessages(
+                sent -> sent.receiverSite() == B && sent.body().groupId().equals(GROUP_ID));
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        script.sentMessages.clear();
+
+        script.commitWrites(A, groupIds, 1);
+        assertThat(script.sentMessages)
+                .isNotEmpty()
+                .noneMatch(sent -> sent.message().hasLearn());
+    }
+
+    @Test
     void longLogSpansPagesAndAnOversizedEntryIsFetched() {
         Runnable heal = script.isolateSites(C);
         for (int payloadBytes : List.of(5_000, 5_000, 5_000, 5_000, 5_000, 70_000, 5_000)) {

@@ -66,7 +66,7 @@ public final class Workload {
         return groupIds;
     }
 
-    /** Schedules the operations of the next {@code durationNanos}, some of them in bursts on one group. */
+    /** Schedules the operations of the next {@code durationNanos}, some of them in bursts on one group or on all. */
     public void startOperations(long durationNanos) {
         isRunning = true;
         // Probes repair what they read, so some runs go without.
@@ -75,6 +75,13 @@ public final class Workload {
         }
         client.setLossProbability(random.drawElement(List.of(0.0, 0.02, 0.1)));
         client.setVariesConnections(true);
+        // A leader proposes simultaneous writes to several groups in one batch.
+        for (int sweepCount = random.drawChance(0.4) ? 15 : 0; sweepCount > 0; sweepCount--) {
+            int site = random.nextInt(cluster.getSettings().topology().getSiteCount());
+            scheduleWhileRunning(
+                    random.nextLong(durationNanos),
+                    () -> targets.forEach(target -> target.session.callProcedure(site)));
+        }
         long burstNanos = cluster.getSettings().latency().maxRoundTripNanos();
         for (int arrivalCount = 0; arrivalCount < ARRIVAL_COUNT; ) {
             // The first groups are hot, and the last are idle most of the time.

@@ -125,7 +125,8 @@ public final class MachineData {
         if (sequence > durableBatches.size()) {
             durableBatches.add(records);
             nodeRecord = records.hasNodeRecord() ? records.getNodeRecord() : nodeRecord;
-            MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordMap);
+            MembershipHistory.listSavedMaps(records)
+                    .forEach(shardMap -> cluster.getMembership().recordSavedMap(machine.getSite(), shardMap));
             cluster.getObserver().onBatchDurable(machine, sequence, records);
         }
     }

@@ -7,6 +7,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,12 @@ public final class MembershipHistory {
     private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
     private final Map<Integer, Integer> lostMemberSites = new TreeMap<>();
 
+    /** By site, the highest version that one of its nodes has saved. */
+    private final long[] savedVersions;
+
     MembershipHistory(ShardMap initialShardMap) {
+        savedVersions = new long[initialShardMap.getSitesCount()];
+        Arrays.fill(savedVersions, initialShardMap.getVersion());
         recordMap(initialShardMap);
     }
 
@@ -34,6 +40,11 @@ public final class MembershipHistory {
         if (!mapsByVersion.computeIfAbsent(shardMap.getVersion(), _ -> shardMap).equals(shardMap)) {
             throw new Violation("one map", "Two different shard maps have version " + shardMap.getVersion());
         }
+    }
+
+    void recordSavedMap(int site, ShardMap shardMap) {
+        recordMap(shardMap);
+        savedVersions[site] = Math.max(savedVersions[site], shardMap.getVersion());
     }
 
     public ShardMap getLatestMap() {
@@ -57,14 +68,21 @@ public final class MembershipHistory {
 
     /** Returns whether a majority of the sites would still hold all their data after a loss in {@code site}. */
     public boolean toleratesLoss(int site) {
-        List<Integer> unreplacedIds = listLostMemberIds(getLatestMap());
+        ShardMap shardMap = findMajorityMap();
+        List<Integer> unreplacedIds = listLostMemberIds(shardMap);
         lostMemberSites
                 .entrySet()
                 .removeIf(lost -> !unreplacedIds.contains(lost.getKey())
-                        && getLatestMap().getShardsList().stream()
+                        && shardMap.getShardsList().stream()
                                 .noneMatch(shard -> ShardRecords.findJoin(shard, lost.getValue()) != null));
         Set<Integer> damagedSites = new HashSet<>(lostMemberSites.values());
         damagedSites.add(site);
-        return damagedSites.size() <= getLatestMap().getSitesCount() / 2;
+        return damagedSites.size() <= shardMap.getSitesCount() / 2;
+    }
+
+    /** Returns the latest map that a majority of the sites has reached. The next loss may destroy every copy of a later one. */
+    private ShardMap findMajorityMap() {
+        long version = Arrays.stream(savedVersions).sorted().toArray()[savedVersions.length / 2];
+        return requireNonNull(mapsByVersion.get(version));
     }
 }

@@ -38,6 +38,10 @@ public final class TaskExecutor {
     private static final int BYTES_PER_PERMIT = 128 << 10;
     private static final int MAX_PERMITS_PER_GROUP = 16;
 
+    /** Each task fills a pack on the heap, which the garbage collector copies until it is full. */
+    private static final int MAX_RUNNING_COPY_TASKS = 3;
+
+    private final Semaphore copyTaskPermits = new Semaphore(MAX_RUNNING_COPY_TASKS, true);
     private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
     private final RateLimiter byteLimiter = RateLimiter.create(Double.POSITIVE_INFINITY);
     private final TaskHost host;
@@ -81,7 +85,9 @@ public final class TaskExecutor {
                     }
                 });
         return switch (task.getKindCase()) {
-            case COPY -> copyGroups(task.getCopy(), client, repositorySource.get());
+            case COPY ->
+                ConcurrentTasks.callWithPermits(
+                        copyTaskPermits, 1, () -> copyGroups(task.getCopy(), client, repositorySource.get()));
             case RESTORE ->
                 processGroups(
                         task.getRestore().getGroupsList(),

@@ -13,9 +13,9 @@ import java.util.function.DoubleSupplier;
  */
 public final class BulkPacer {
     /** Transfers get this rate however slow live traffic is, so that a rebuild ends. */
-    static final double MIN_BYTES_PER_SECOND = 16e6;
+    static final double MIN_BYTES_PER_SECOND = 32e6;
 
-    static final double INITIAL_BYTES_PER_SECOND = 48e6;
+    static final double INITIAL_BYTES_PER_SECOND = 64e6;
 
     /** After so many ticks without a transfer, the rate says little about the current load. */
     private static final int MAX_IDLE_TICKS = 150;
@@ -24,10 +24,10 @@ public final class BulkPacer {
     private static final double SLOW_START_INCREASE = 0.15;
 
     private static final double STEADY_INCREASE = 0.03;
-    private static final double MIN_FACTOR = 0.6;
+    private static final double MIN_FACTOR = 0.85;
 
     /** A backup or a rebuild lasts for hours, so it may delay this many times fewer writes than a catch-up. */
-    private static final double PRESSURE_WEIGHT = 4;
+    private static final double PRESSURE_WEIGHT = 2;
 
     private record Request(long byteCount, Runnable onGranted) {}
 

@@ -25,6 +25,7 @@ public final class ShardShedding {
     private static final int STEP_REQUESTS_PER_SECOND = 400;
 
     private static final int SATURATED_CPU_PERCENT = 85;
+    private static final int RATE_SMOOTHING_TICKS = 50;
 
     /** A node has recovered while few of this many ticks are late. */
     private static final int RECOVERY_TICKS = 10;
@@ -65,6 +66,7 @@ public final class ShardShedding {
     private long earliestShedNanos;
     private long lastSheddingNanos;
     private int slowSuccessorTickCount;
+    private double smoothedRequestRate;
 
     // Derived from the shard map of this version.
     private long shardMapVersion;
@@ -124,6 +126,7 @@ public final class ShardShedding {
     /** Called once per tick, before the takeovers and the lease requests. */
     public void runTick(boolean isReportDue) {
         LoadReport own = monitor.finishTick();
+        delaySheddingIfRateRose(own.getRequestsPerSecond());
         if (phase != Phase.SERVING || LoadMonitor.isSlow(own)) {
             updateShards();
             int successorSite = findSuccessorSite();
@@ -157,11 +160,27 @@ public final class ShardShedding {
         return builder.build();
     }
 
+    /** A node whose load has just doubled is slow because of that load, or of the code that it compiles for it. */
+    private void delaySheddingIfRateRose(int requestRate) {
+        if (phase != Phase.SERVING) {
+            smoothedRequestRate = Math.max(smoothedRequestRate, requestRate);
+            return;
+        }
+        if (requestRate > 2 * smoothedRequestRate + STEP_REQUESTS_PER_SECOND) {
+            delayShedding(RATE_SMOOTHING_TICKS * runtime.intervals().getTickNanos());
+        }
+        smoothedRequestRate += (requestRate - smoothedRequestRate) / RATE_SMOOTHING_TICKS;
+    }
+
+    private void delayShedding(long delayNanos) {
+        earliestShedNanos = Math.max(earliestShedNanos, runtime.getNowNanos() + delayNanos);
+    }
+
     private void updatePhase(LoadReport own, List<Peer> successors) {
         List<LoadReport> reports = successors.stream().map(monitor::getReport).toList();
         if (successors.isEmpty() || !canOthersServe(successors)) {
             if (phase != Phase.SERVING) {
-                earliestShedNanos = Math.max(earliestShedNanos, runtime.getNowNanos() + backoffNanos);
+                delayShedding(backoffNanos);
                 takeBackFraction(1);
             }
         } else if (phase == Phase.SHEDDING) {

@@ -96,6 +96,16 @@ class SheddingScenarioTest {
     }
 
     @Test
+    void nodeThatIsSlowJustAfterItsLoadRoseShedsNothing() {
+        for (int step = 0; step < 50; step++) {
+            delayRequests(SUCCESSOR);
+            readFor(SECOND_NANOS / 10);
+        }
+
+        assertThat(listSheddingCounts()).containsOnly(0L);
+    }
+
+    @Test
     void onePauseShedsNothing() {
         Runnable resumeNode = script.getHardware(A).pause.addHold();
         writeFor(1);

@@ -46,6 +46,7 @@ public final class ChangeLog {
     /** The batch of the latest accept, also if that has left {@link #recentAccepts}. */
     private long lastSequence;
 
+    private long lastLoggedNanos;
     private boolean isSettling;
 
     public ChangeLog(
@@ -92,6 +93,7 @@ public final class ChangeLog {
     private long appendAccept(RecentAccept accept, long sequence, long loggedNanos) {
         accept.sequence = sequence;
         accept.loggedNanos = loggedNanos;
+        lastLoggedNanos = loggedNanos;
         lastSequence = sequence;
         return recentAccepts.addElement(accept);
     }
@@ -275,6 +277,12 @@ public final class ChangeLog {
         return voters != null
                 && voters.getMemberId(peer.getSite()) == peer.getMemberId()
                 && SiteSets.contains(findMissingSites(accept), peer.getSite());
+    }
+
+    /** Returns whether an accept is so recent that the peers need not have it yet. */
+    boolean hasAcceptInFlight() {
+        return lastLoggedNanos != 0
+                && runtime.getNowNanos() - lastLoggedNanos < runtime.intervals().getRetryNanos();
     }
 
     /** Returns whether the peer lacks a recent accept that it should have had by now. */

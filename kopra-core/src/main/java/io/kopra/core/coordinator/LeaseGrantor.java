@@ -22,6 +22,7 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Answers lease requests with the change list and a grant, and remembers how long each grant lasts. */
 public final class LeaseGrantor {
@@ -36,11 +37,19 @@ public final class LeaseGrantor {
         long backlogCursor;
         boolean isReadingStore;
 
+        /** The ends of the stored lists that the holder has yet to reach, and when it last had nothing that is still unread. */
+        @Nullable
+        ListEnds awaitedEnds;
+
+        long readThroughNanos = Long.MIN_VALUE;
+
         Holder(ClusterClocks clocks) {
             grant = clocks.createCountdown();
             substituteGrant = clocks.createCountdown();
         }
     }
+
+    private record ListEnds(long sequence, long backlogSequence, long sampledNanos) {}
 
     /** The grants to a member that lost its vote in some shard at {@code shardMapVersion}, and may not know it. */
     private record FormerGrant(int site, long shardMapVersion, ConfirmedCountdown countdown) {}
@@ -96,6 +105,7 @@ public final class LeaseGrantor {
         Holder holder = getHolder(peer.getMemberId());
         holder.cursor = request.getCursor();
         holder.backlogCursor = request.getDurableBacklogCursor();
+        recordListProgress(peer, holder);
         changeLog.getReaderLists().trimLists(peer.getMemberId(), request.getDurableCursor());
         changeLog.getBacklogLists().trimLists(peer.getMemberId(), holder.backlogCursor);
         if (!holder.isReadingStore) {
@@ -256,8 +266,26 @@ public final class LeaseGrantor {
         }
     }
 
-    /** Returns whether the peer may lack an accept that it should have had by now, and has not been told. */
+    private void recordListProgress(Peer peer, Holder holder) {
+        ListEnds ends = holder.awaitedEnds;
+        if (ends == null || (holder.cursor >= ends.sequence() && holder.backlogCursor >= ends.backlogSequence())) {
+            holder.readThroughNanos = ends == null ? Long.MIN_VALUE : ends.sampledNanos();
+            holder.awaitedEnds = new ListEnds(
+                    changeLog.getReaderLists().getLastSequence(peer.getMemberId()),
+                    changeLog.getBacklogLists().getLastSequence(peer.getMemberId()),
+                    runtime.getNowNanos());
+        }
+    }
+
+    /**
+     * Returns whether the peer may lack an accept that it should have had by now, and has not been told. Under load the lists
+     * are never empty, because they also name accepts whose votes were merely late. The peer then only has to keep up with them.
+     */
     public boolean hasChangeBacklog(Peer peer) {
+        long cutoffNanos = runtime.getNowNanos() - 2 * runtime.intervals().leaseNanos();
+        if (changeLog.hasAcceptInFlight() && getHolder(peer.getMemberId()).readThroughNanos > cutoffNanos) {
+            return false;
+        }
         return hasUnreadLists(peer) || changeLog.hasOverdueAccept(peer);
     }
 

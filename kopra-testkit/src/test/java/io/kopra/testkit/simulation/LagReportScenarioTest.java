@@ -7,6 +7,9 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.PeerStatus;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LagReportScenarioTest {
@@ -24,6 +27,27 @@ class LagReportScenarioTest {
 
         script.runFor(LEASE_NANOS / 4);
         assertThat(countLaggingGroups()).isOne();
+    }
+
+    @Test
+    void peerThatKeepsUpWithItsListsHasNoBacklogUnderLoad() {
+        script.dropMessages(message -> message.senderSite() == B && message.isAccepted());
+        List<Boolean> samples = new ArrayList<>();
+        sampleBacklogWhileWriting(samples);
+        assertThat(script.getCounter(A, "listed_changes")).isPositive();
+        assertThat(samples).containsOnly(false);
+
+        script.isolateSites(B);
+        sampleBacklogWhileWriting(samples);
+        assertThat(samples).endsWith(true);
+    }
+
+    private void sampleBacklogWhileWriting(List<Boolean> samples) {
+        for (int step = 0; step < 60; step++) {
+            script.commitWrite(A);
+            samples.add(requireNonNull(script.getMachine(A).getStatus()).getPeersList().stream()
+                    .anyMatch(PeerStatus::getHasChangeBacklog));
+        }
     }
 
     private long countLaggingGroups() {

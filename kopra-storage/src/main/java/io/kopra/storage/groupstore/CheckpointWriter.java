@@ -41,6 +41,7 @@ final class CheckpointWriter {
     private final Memtable nextMemtable;
     private final Memtable victimKeys;
     private final CheckpointOutput output;
+    private final SegmentWriter logSegments;
     private final List<Task> tasks = new ArrayList<>();
     private final AtomicInteger nextTaskIndex = new AtomicInteger();
     private final Semaphore helperPermits = new Semaphore(MAX_HELPER_COUNT);
@@ -53,7 +54,8 @@ final class CheckpointWriter {
             RootIndex roots,
             Generation generation,
             Memtable victimKeys,
-            CheckpointOutput output) {
+            CheckpointOutput output,
+            SegmentWriter logSegments) {
         this.settings = settings;
         this.reader = reader;
         this.roots = roots;
@@ -62,6 +64,7 @@ final class CheckpointWriter {
         this.nextMemtable = generation.active();
         this.victimKeys = victimKeys;
         this.output = output;
+        this.logSegments = logSegments;
     }
 
     /**
@@ -74,7 +77,7 @@ final class CheckpointWriter {
         runTasks(_ -> {
             double fillFraction = (double) nextMemtable.getPublishedBytes() / settings.memtableBytes();
             if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) {
-                if (output.deltaSegments().syncStep() || output.treeSegments().syncStep()) {
+                if (output.deltaSegments().syncStep() || output.treeSegments().syncStep() || logSegments.syncStep()) {
                     pauseAction.run();
                 }
             } else if (fillFraction > getProgress() + MAX_LAG_FRACTION && helperPermits.tryAcquire()) {
@@ -92,6 +95,7 @@ final class CheckpointWriter {
         }
         output.deltaSegments().finishSegment();
         output.treeSegments().finishSegment();
+        logSegments.finishSegment();
         reader.segments().prepareChanges(output.batch(), output.victimNumbers());
     }
 
@@ -144,7 +148,7 @@ final class CheckpointWriter {
 
     private void runTasks(Task beforeTask) {
         try {
-            PageWriter pageWriter = new PageWriter(reader, output);
+            PageWriter pageWriter = new PageWriter(reader, output, logSegments);
             pageWriters.add(pageWriter);
             GroupWriter writer = new GroupWriter(reader, pageWriter, settings, output.foldsEagerly());
             for (int index = nextTaskIndex.getAndIncrement();

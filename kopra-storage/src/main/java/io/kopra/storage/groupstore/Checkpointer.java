@@ -37,6 +37,7 @@ final class Checkpointer {
     private final SegmentSet segments;
     private final ByteBuffer deltaBuffer;
     private final ByteBuffer treeBuffer;
+    private final ByteBuffer logBuffer;
 
     private StoreProgress committedProgress;
     private volatile StoreProgress durableProgress;
@@ -60,6 +61,7 @@ final class Checkpointer {
                 Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
         this.deltaBuffer = BlockBuffer.allocateBlocks(bufferBytes);
         this.treeBuffer = BlockBuffer.allocateBlocks(bufferBytes);
+        this.logBuffer = BlockBuffer.allocateBlocks(bufferBytes);
         this.committedProgress = progress;
         this.durableProgress = progress;
     }
@@ -98,7 +100,10 @@ final class Checkpointer {
                     batch,
                     victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
                     plan.foldsEagerly());
-            CheckpointWriter writer = new CheckpointWriter(settings, reader, roots, generation, victimKeys, output);
+            SegmentWriter logSegments =
+                    new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, nowMillis);
+            CheckpointWriter writer =
+                    new CheckpointWriter(settings, reader, roots, generation, victimKeys, output, logSegments);
             writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
 

@@ -16,6 +16,11 @@ record GroupKey(byte[] bytes, long hash) {
         this(bytes, Hashing.farmHashFingerprint64().hashBytes(bytes).asLong());
     }
 
+    /** Returns whether the id is empty: the rows are then a shard's log entries, which are read at most once and deleted together. */
+    boolean isShardLog() {
+        return bytes.length == ID_OFFSET;
+    }
+
     /** Returns the group key that begins a key of {@link Table#ROWS}, or all of a key that ends before that does. */
     static ByteString extractGroupKey(ByteString storedKey) {
         return hasGroupKey(storedKey) ? storedKey.substring(0, parseKeyBytes(storedKey)) : storedKey;

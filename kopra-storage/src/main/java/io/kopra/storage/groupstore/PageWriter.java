@@ -11,6 +11,10 @@ final class PageWriter {
 
     private final PageReader reader;
     private final CheckpointOutput output;
+
+    /** For the trees of shard logs, so that cleaning moves neither entries with rows nor rows with entries. */
+    private final SegmentWriter logSegments;
+
     private final RecordCodec codec = new RecordCodec();
     private final LongStream.Builder obsoleteAddresses = LongStream.builder();
     private GroupKey group = new GroupKey(Keys.EMPTY);
@@ -20,9 +24,10 @@ final class PageWriter {
     private byte[] content = Keys.EMPTY;
     private int contentBytes;
 
-    PageWriter(PageReader reader, CheckpointOutput output) {
+    PageWriter(PageReader reader, CheckpointOutput output, SegmentWriter logSegments) {
         this.reader = reader;
         this.output = output;
+        this.logSegments = logSegments;
     }
 
     /** Names the owner of the next pages. A group {@code isActive} if it was written since the last checkpoint. */
@@ -57,10 +62,12 @@ final class PageWriter {
     PageRef finishPage(int level, int count, byte[] firstKey, boolean isSplitOff) throws IOException {
         boolean isDelta = level == PageRef.DELTA_LEVEL;
         ByteBuffer record = codec.encodeRecord(content, contentBytes);
-        SegmentWriter segments = isDelta && isGroupActive ? output.deltaSegments() : output.treeSegments();
+        SegmentWriter segments = isDelta && isGroupActive ? output.deltaSegments() : selectTreeSegments();
         long address = segments.appendPage(record, group, isDelta ? null : firstKey);
         boolean isNeededSoon = !isSplitOff && (level != 0 || cachesLeaves);
-        if (isGroupActive && (isNeededSoon || reader.cache().hasSpareRoom())) {
+        if (isGroupActive
+                && (level > 0 || !group.isShardLog())
+                && (isNeededSoon || reader.cache().hasSpareRoom())) {
             if (cachesRecords && record.limit() < contentBytes) {
                 reader.cache().putEntry(address, Keys.copyBytes(record, 0, record.limit()), record.limit());
             } else {
@@ -68,6 +75,10 @@ final class PageWriter {
             }
         }
         return new PageRef(address, record.limit(), contentBytes, level, count);
+    }
+
+    private SegmentWriter selectTreeSegments() {
+        return group.isShardLog() ? logSegments : output.treeSegments();
     }
 
     boolean isVictim(PageRef ref) {
@@ -82,7 +93,7 @@ final class PageWriter {
         Segment victim = reader.segments().getSegment(ref);
         victim.readAhead(ref.getOffset(), ref.storedBytes());
         ByteBuffer record = victim.readRecord(ref.getOffset(), ref.storedBytes());
-        long address = output.treeSegments().appendPage(record, group, firstKey);
+        long address = selectTreeSegments().appendPage(record, group, firstKey);
         try (PinnedBytes cached = reader.cache().findEntry(ref.address(), false)) {
             if (cached != null) {
                 reader.cache()

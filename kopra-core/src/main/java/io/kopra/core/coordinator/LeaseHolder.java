@@ -1,5 +1,6 @@
 package io.kopra.core.coordinator;
 
+import com.google.common.collect.Lists;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
@@ -38,7 +39,7 @@ import java.util.function.Predicate;
 /** Requests a lease from each peer, and turns the peer's change list into marks before it uses the grant. */
 public final class LeaseHolder {
     /** A long list is processed this many changes in each step, so that live traffic runs in between. */
-    private static final int MAX_CHANGES_PER_STEP = 384;
+    private static final int MAX_CHANGES_PER_STEP = 768;
 
     /** The limit for the pages that follow an outage, once half of the peers grant and no read depends on the rest. */
     private static final int MAX_SPARE_CHANGES_PER_STEP = 64;
@@ -287,9 +288,13 @@ public final class LeaseHolder {
         LeaseReply reply = list.reply();
         List<ListedChange> changes = reply.getChanges().getChangesList();
         int maxIndex = Math.min(changes.size(), list.nextIndex() + getStepLimit(reply));
+        if (reply.getHasMore()) {
+            replicas.prefetchGroups(
+                    Lists.transform(changes.subList(list.nextIndex(), maxIndex), ListedChange::getGroupId));
+        }
         // The count alone would allow a long pause while this code is not yet compiled.
         long deadlineNanos =
-                reply.getHasMore() ? runtime.getNowNanos() + runtime.intervals().getStepNanos() / 2 : Long.MAX_VALUE;
+                reply.getHasMore() ? runtime.getNowNanos() + runtime.intervals().getStepNanos() : Long.MAX_VALUE;
         int endIndex = list.nextIndex();
         while (endIndex < maxIndex && (endIndex == list.nextIndex() || runtime.getNowNanos() < deadlineNanos)) {
             ListedChange change = changes.get(endIndex++);

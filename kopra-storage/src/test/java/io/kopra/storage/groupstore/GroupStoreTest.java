@@ -174,6 +174,29 @@ class GroupStoreTest {
     }
 
     @Test
+    void retiredShardLogLeavesTheDiskWithoutCleaning() throws IOException {
+        putRows(0, 100);
+        List<ByteString> entryKeys = LongStream.range(0, 100)
+                .mapToObj(position -> StoreKeys.createShardLogKey(GROUP_KEY, 1, position))
+                .toList();
+        ByteString entry = createValue(1_000);
+        fixture.applyWrites(entryKeys.stream()
+                .<StoreWrite>map(key -> new StoreWrite.Put(Table.ROWS, key, entry))
+                .toList());
+        fixture.store.writeCheckpoint();
+        assertThat(fixture.hasBytesOnDisk(entry)).isTrue();
+
+        fixture.applyWrites(entryKeys.stream()
+                .<StoreWrite>map(key -> new StoreWrite.Delete(Table.ROWS, key))
+                .toList());
+        fixture.store.writeCheckpoint();
+        fixture.runMaintenanceAfter(Duration.ZERO, false);
+
+        assertThat(fixture.hasBytesOnDisk(entry)).isFalse();
+        assertThat(fixture.hasBytesOnDisk(createValue(0))).isTrue();
+    }
+
+    @Test
     void refusesMisuseOfSnapshots() throws IOException {
         StoreSnapshot closedSnapshot = fixture.store.acquireSnapshot();
         closedSnapshot.close();

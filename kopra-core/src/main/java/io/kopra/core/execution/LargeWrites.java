@@ -24,7 +24,7 @@ public final class LargeWrites {
     private static final int MIN_WRITES_PER_TICK = 3;
 
     /** Long enough for the entries that a bulk write delays to reach their majority. */
-    private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
+    private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
     /** Bulk writes get 5 MB/s however late the others are. */
     private static final long MAX_PAUSE_NANOS_PER_BYTE = 200;

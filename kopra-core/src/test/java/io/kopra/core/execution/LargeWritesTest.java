@@ -29,8 +29,8 @@ class LargeWritesTest implements Clock {
 
     @Test
     void pausesUntilTwoPercentOfTheWritesWereLate() {
-        assertThat(measurePauseMillis(10, 1)).isEqualTo(300);
-        assertThat(measurePauseMillis(10, 17)).isEqualTo(900);
+        assertThat(measurePauseMillis(10, 1)).isEqualTo(100);
+        assertThat(measurePauseMillis(10, 17)).isEqualTo(800);
     }
 
     @Test

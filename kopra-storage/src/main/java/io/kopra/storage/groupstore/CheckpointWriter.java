@@ -41,7 +41,7 @@ final class CheckpointWriter {
     private final Memtable nextMemtable;
     private final Memtable victimKeys;
     private final CheckpointOutput output;
-    private final SegmentWriter logSegments;
+
     private final List<Task> tasks = new ArrayList<>();
     private final AtomicInteger nextTaskIndex = new AtomicInteger();
     private final Semaphore helperPermits = new Semaphore(MAX_HELPER_COUNT);
@@ -54,8 +54,7 @@ final class CheckpointWriter {
             RootIndex roots,
             Generation generation,
             Memtable victimKeys,
-            CheckpointOutput output,
-            SegmentWriter logSegments) {
+            CheckpointOutput output) {
         this.settings = settings;
         this.reader = reader;
         this.roots = roots;
@@ -64,7 +63,6 @@ final class CheckpointWriter {
         this.nextMemtable = generation.active();
         this.victimKeys = victimKeys;
         this.output = output;
-        this.logSegments = logSegments;
     }
 
     /**
@@ -77,7 +75,9 @@ final class CheckpointWriter {
         runTasks(_ -> {
             double fillFraction = (double) nextMemtable.getPublishedBytes() / settings.memtableBytes();
             if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) {
-                if (output.deltaSegments().syncStep() || output.treeSegments().syncStep() || logSegments.syncStep()) {
+                if (output.deltaSegments().syncStep()
+                        || output.treeSegments().syncStep()
+                        || output.logSegments().syncStep()) {
                     pauseAction.run();
                 }
             } else if (fillFraction > getProgress() + MAX_LAG_FRACTION && helperPermits.tryAcquire()) {
@@ -95,7 +95,7 @@ final class CheckpointWriter {
         }
         output.deltaSegments().finishSegment();
         output.treeSegments().finishSegment();
-        logSegments.finishSegment();
+        output.logSegments().finishSegment();
         reader.segments().prepareChanges(output.batch(), output.victimNumbers());
     }
 
@@ -148,7 +148,7 @@ final class CheckpointWriter {
 
     private void runTasks(Task beforeTask) {
         try {
-            PageWriter pageWriter = new PageWriter(reader, output, logSegments);
+            PageWriter pageWriter = new PageWriter(reader, output);
             pageWriters.add(pageWriter);
             GroupWriter writer = new GroupWriter(reader, pageWriter, settings, output.foldsEagerly());
             for (int index = nextTaskIndex.getAndIncrement();

@@ -97,13 +97,12 @@ final class Checkpointer {
             CheckpointOutput output = new CheckpointOutput(
                     new SegmentWriter(segments, deltaBuffer, settings.segmentBytes(), number, nowMillis),
                     new SegmentWriter(segments, treeBuffer, settings.segmentBytes(), number, nowMillis),
+                    new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, nowMillis),
                     batch,
                     victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
                     plan.foldsEagerly());
-            SegmentWriter logSegments =
-                    new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, nowMillis);
-            CheckpointWriter writer =
-                    new CheckpointWriter(settings, reader, roots, generation, victimKeys, output, logSegments);
+
+            CheckpointWriter writer = new CheckpointWriter(settings, reader, roots, generation, victimKeys, output);
             writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
 

@@ -12,9 +12,6 @@ final class PageWriter {
     private final PageReader reader;
     private final CheckpointOutput output;
 
-    /** For the trees of shard logs, so that cleaning moves neither entries with rows nor rows with entries. */
-    private final SegmentWriter logSegments;
-
     private final RecordCodec codec = new RecordCodec();
     private final LongStream.Builder obsoleteAddresses = LongStream.builder();
     private GroupKey group = new GroupKey(Keys.EMPTY);
@@ -24,10 +21,9 @@ final class PageWriter {
     private byte[] content = Keys.EMPTY;
     private int contentBytes;
 
-    PageWriter(PageReader reader, CheckpointOutput output, SegmentWriter logSegments) {
+    PageWriter(PageReader reader, CheckpointOutput output) {
         this.reader = reader;
         this.output = output;
-        this.logSegments = logSegments;
     }
 
     /** Names the owner of the next pages. A group {@code isActive} if it was written since the last checkpoint. */
@@ -78,7 +74,7 @@ final class PageWriter {
     }
 
     private SegmentWriter selectTreeSegments() {
-        return group.isShardLog() ? logSegments : output.treeSegments();
+        return group.isShardLog() ? output.logSegments() : output.treeSegments();
     }
 
     boolean isVictim(PageRef ref) {

@@ -210,12 +210,15 @@ public final class ShardShedding {
         return !peer.isSuspected() && monitor.getReport(peer).getShedShardCount() == 0;
     }
 
-    /** A node that relieves another does not shed, so that an overload cannot travel from site to site. */
+    /** A node that relieves a peer, or serves its catch-up, does not shed, so that an overload cannot travel from site to site. */
     private boolean shouldShed(LoadReport own, List<LoadReport> successors) {
         return LoadMonitor.isSlow(own)
                 && !hasRecovered()
                 && runtime.getNowNanos() >= earliestShedNanos
                 && leases.getSubstitutedSites() == 0
+                && topology.getPeers().stream()
+                        .allMatch(peer ->
+                                peer.isSuspected() || peer.getLastHeartbeat().getStandbyShardCount() == 0)
                 && successors.stream()
                         .allMatch(successor -> LoadMonitor.isFast(successor)
                                 && (phase == Phase.RESUMING || hasCapacity(successor, own)));

@@ -44,10 +44,13 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
     /** The optimizing compilers of nodes that share processors would saturate the machine for their first minutes. */
     private static final List<String> NO_OPTIMIZING_COMPILER = List.of("-XX:TieredStopAtLevel=1");
 
+    /** A collection that touches new memory pauses for twice as long, and an outage needs more of it (journal/failover.md). */
+    private static final List<String> DEDICATED_MACHINE = List.of("-XX:+AlwaysPreTouch");
+
     /** Prints the options of a node that has the machine to itself, one per line, for the launcher. */
     public static void main(String[] arguments) {
         new NodeJvm(getMachineMemoryBytes() * 3 / 4, Runtime.getRuntime().availableProcessors(), false)
-                .createOptions(List.of())
+                .createOptions(DEDICATED_MACHINE)
                 .forEach(System.out::println);
     }
 

@@ -5,9 +5,14 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.TermTable;
+import io.kopra.core.proto.WalBatch;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.testkit.simulation.cluster.ClusterObserver;
+import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,6 +68,31 @@ class RebootCostScenarioTest {
         script.runFor(2 * LEASE_NANOS);
 
         assertThat(rangeCounts).startsWith(4).endsWith(1);
+    }
+
+    /** Every listing carries the source's table, and a resync has 512 listings of each source in flight. */
+    @Test
+    void resyncDoesNotFragmentTheTermsWhileItRuns() {
+        Runnable heal = script.isolateSites(A);
+        script.runFor(3 * LEASE_NANOS);
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.commitWrite(A);
+        List<Integer> rangeCounts = new ArrayList<>();
+        script.cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
+                records.getMetadataWritesList().stream()
+                        .filter(write -> write.getKey().equals(StoreKeys.SHARD_TERMS))
+                        .map(write -> StoredMessages.parseMessage(TermTable.parser(), write.getValue()))
+                        .forEach(table -> rangeCounts.add(table.getRangesCount()));
+            }
+        });
+
+        script.cluster.getMachines().forEach(machine -> machine.cutPower().run());
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(rangeCounts).containsOnly(1);
     }
 
     private long countFullScans() {

@@ -35,6 +35,7 @@ public final class Resync {
     private final long runId;
     private final IntPredicate isExempt;
     private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
+    private final BitSet shards;
     private final BitSet unsummarizedShards;
     private final BitSet unfinishedShards;
 
@@ -54,9 +55,9 @@ public final class Resync {
         baseline = nodeRecord.getResyncBaseline();
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
         runId = nodeRecord.getRunsList().getLast().getRunId();
-        unfinishedShards =
-                ShardRecords.findReliedOnShards(topology.getShardMap(), nodeRecord, copier.getCopiedJoinEpochs());
-        unsummarizedShards = (BitSet) unfinishedShards.clone();
+        shards = ShardRecords.findReliedOnShards(topology.getShardMap(), nodeRecord, copier.getCopiedJoinEpochs());
+        unsummarizedShards = (BitSet) shards.clone();
+        unfinishedShards = (BitSet) shards.clone();
     }
 
     public boolean isFinished() {
@@ -159,8 +160,9 @@ public final class Resync {
     void finishShard(int shard) {
         unsummarizedShards.clear(shard);
         unfinishedShards.clear(shard);
-        terms.renewHeldTerms(shard);
         if (isFinished()) {
+            // Shards finish in no order, so renewing each at once would split the table into thousands of ranges.
+            shards.stream().forEach(terms::renewHeldTerms);
             terms.saveTerms();
         }
     }

@@ -9,6 +9,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
+import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.PullGroups;
 import io.kopra.core.replica.BatchWriter;
@@ -186,8 +187,9 @@ final class ShardCopy {
             if (reply.getHeaderPage().getIsDiskVerified() && (recoveryEpoch == 0 || isSource)) {
                 completeSites |= SiteSets.of(source.getSite());
             }
-            listingsByMemberId.putIfAbsent(
-                    source.getMemberId(), new CopyPage.Listing(source, isVoter, reply.getHeaderPage()));
+            // Thousands of listings may wait for a silent source, and the terms may be far larger than the headers.
+            HeaderPage headers = reply.getHeaderPage().toBuilder().clearTerms().build();
+            listingsByMemberId.putIfAbsent(source.getMemberId(), new CopyPage.Listing(source, isVoter, headers));
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
             terms.mergeTerms(reply.getHeaderPage().getTerms());
             comparePageIfListed(false);

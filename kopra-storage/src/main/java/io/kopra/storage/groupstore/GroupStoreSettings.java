@@ -15,9 +15,13 @@ public record GroupStoreSettings(int memtableBytes, long cacheBytes, int pageByt
     /** One takes writes, one is in a checkpoint, and one may wait for its last snapshots. */
     private static final int MAX_MEMTABLE_COUNT = 3;
 
+    /** A memtable gets a sixteenth of the memory up to this size, and an eighth of the rest: a larger one means fewer deltas and index writes. */
+    private static final long SMALL_MEMORY_BYTES = 256 << 20;
+
     /** Divides {@code memoryBytes} between the memtables and the cache. */
     public static GroupStoreSettings fromMemory(long memoryBytes) {
-        int memtableBytes = (int) Math.min(memoryBytes / 16, MAX_MEMTABLE_BYTES);
+        int memtableBytes =
+                (int) Math.min((memoryBytes + Math.max(0, memoryBytes - SMALL_MEMORY_BYTES)) / 16, MAX_MEMTABLE_BYTES);
         long cacheBytes = memoryBytes - (long) MAX_MEMTABLE_COUNT * computeBlockBytes(memtableBytes);
         return new GroupStoreSettings(memtableBytes, cacheBytes, 8 << 10, 48 << 10, 64 << 20);
     }

@@ -3,6 +3,7 @@ package io.kopra.bench.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
@@ -34,6 +35,7 @@ final class MemoryStorage implements Storage, StoreSnapshot {
     private final Map<ByteString, NavigableMap<ByteString, ByteString>> rowsByGroup = new HashMap<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final LongConsumer onRecordCount;
+    private final ByteBuffer rowBuffer = ByteBuffer.allocate(2 * Limits.MAX_VALUE_BYTES);
 
     MemoryStorage(LongConsumer onRecordCount) {
         this.onRecordCount = onRecordCount;
@@ -103,7 +105,7 @@ final class MemoryStorage implements Storage, StoreSnapshot {
 
     @Override
     public GroupRows openGroup(byte[] groupKey, ReadMode mode) {
-        return new MapRows(getRows(UnsafeByteOperations.unsafeWrap(groupKey)));
+        return new MapRows(getRows(UnsafeByteOperations.unsafeWrap(groupKey)), rowBuffer);
     }
 
     @Override
@@ -111,13 +113,13 @@ final class MemoryStorage implements Storage, StoreSnapshot {
         visitRows(getTable(table).subMap(start, true, end, false), isReverse, visitor);
     }
 
-    private record MapRows(NavigableMap<ByteString, ByteString> rows) implements GroupRows {
+    private record MapRows(NavigableMap<ByteString, ByteString> rows, ByteBuffer rowBuffer) implements GroupRows {
         @Override
         public void readValue(byte[] key, ValueSink sink) {
             ByteString value = rows.get(UnsafeByteOperations.unsafeWrap(key));
             if (value != null) {
-                ByteBuffer buffer = value.asReadOnlyByteBuffer();
-                sink.acceptValue(buffer, buffer.position(), value.size());
+                value.copyTo(rowBuffer.clear());
+                sink.acceptValue(rowBuffer, 0, value.size());
             }
         }
 
@@ -127,8 +129,11 @@ final class MemoryStorage implements Storage, StoreSnapshot {
                     rows.subMap(
                             UnsafeByteOperations.unsafeWrap(start), true, UnsafeByteOperations.unsafeWrap(end), false),
                     isReverse,
-                    (key, value) -> sink.acceptRow(
-                            key.concat(value).asReadOnlyByteBuffer().slice(), 0, key.size(), key.size(), value.size()));
+                    (key, value) -> {
+                        key.copyTo(rowBuffer.clear());
+                        value.copyTo(rowBuffer);
+                        return sink.acceptRow(rowBuffer, 0, key.size(), key.size(), value.size());
+                    });
         }
 
         @Override

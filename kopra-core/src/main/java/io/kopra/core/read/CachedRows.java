@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Executes small reads whose rows are in the store's memory. It never blocks. One thread uses it at a time. */
+/** Executes small reads, and encodes their responses straight from the store's memory. One thread uses it at a time. */
 final class CachedRows {
     static final int MAX_QUERIES = 16;
 
@@ -56,16 +56,26 @@ final class CachedRows {
             return source == null
                     ? null
                     : tryExecuteQueries(
-                            snapshot, replica.getGroupKey().toByteArray(), source, request.getRequestId(), queries);
+                            snapshot,
+                            replica.getGroupKey().toByteArray(),
+                            source,
+                            request.getRequestId(),
+                            queries,
+                            ReadMode.CACHE_ONLY);
         }
     }
 
     /** Returns the encoded {@link Response}, or null if the read needs a worker. */
     @Nullable
     ByteString tryExecuteQueries(
-            StoreSnapshot snapshot, byte[] groupKey, Source source, long requestId, List<RowQuery> queries) {
+            StoreSnapshot snapshot,
+            byte[] groupKey,
+            Source source,
+            long requestId,
+            List<RowQuery> queries,
+            ReadMode mode) {
         encoder.startResponse(requestId, source.position());
-        try (GroupRows storedRows = snapshot.openGroup(groupKey, ReadMode.CACHE_ONLY)) {
+        try (GroupRows storedRows = snapshot.openGroup(groupKey, mode)) {
             GroupRows rows = source.unwrittenEffects().isEmpty()
                     ? storedRows
                     : new OverlaidRows(storedRows, source.space(), source.unwrittenEffects());

@@ -15,6 +15,7 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Authorities;
 import io.kopra.core.transaction.RowSpace;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,8 +32,17 @@ final class ImmediateReads {
     /** Fewer reads take the event loop less time than waking a worker. */
     private static final int MIN_READS_PER_JOB = 6;
 
-    /** Bounds the responses that jobs hold. While the workers are this far behind, the event loop executes the reads. */
-    private static final int MAX_RUNNING_JOBS = 8;
+    /** Bounds the responses that jobs hold, and the reads that a stalled disk holds up. The event loop executes further batches. */
+    private static final int MAX_RUNNING_JOBS = 16;
+
+    /** A job reads files for this long, which suffices if the operating system has cached them. Later misses become calls. */
+    private static final long FILE_READ_NANOS = Duration.ofMillis(2).toNanos();
+
+    /** A job that takes this long suggests a slow disk, behind which cached reads must not wait. */
+    private static final long SLOW_JOB_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** After a slow job, jobs read no files for this multiple of its duration. */
+    private static final int SLOW_JOB_BACKOFF_FACTOR = 10;
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -45,6 +55,12 @@ final class ImmediateReads {
     private final Deque<CachedRows> spareCachedRows = new ArrayDeque<>();
 
     private int runningJobCount;
+
+    /** Jobs read no files before this time. */
+    private volatile long nextBlockingNanos;
+
+    /** The last batch missed the cache, so even a small one is likely to need a worker. */
+    private boolean hasMissedCache;
 
     ImmediateReads(
             NodeRuntime runtime,
@@ -117,17 +133,33 @@ final class ImmediateReads {
 
     private void executeReads(ConfirmedReads confirmed, SimpleRead.Receiver receiver) {
         StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot();
-        if (confirmed.getReads().size() < MIN_READS_PER_JOB || runningJobCount == MAX_RUNNING_JOBS) {
-            finishReads(confirmed, confirmed.executeReads(snapshot, cachedRows), receiver);
+        if ((confirmed.getReads().size() < MIN_READS_PER_JOB && !hasMissedCache)
+                || runningJobCount == MAX_RUNNING_JOBS) {
+            finishReads(confirmed, confirmed.executeReads(snapshot, cachedRows, () -> false), receiver);
             return;
         }
         runningJobCount++;
         CachedRows jobRows = Objects.requireNonNullElseGet(spareCachedRows.poll(), CachedRows::new);
-        runtime.environment().workers().submitJob(() -> confirmed.executeReads(snapshot, jobRows), responses -> {
+        runtime.environment().workers().submitJob(() -> runJob(confirmed, snapshot, jobRows), responses -> {
             runningJobCount--;
             spareCachedRows.push(jobRows);
             finishReads(confirmed, responses, receiver);
         });
+    }
+
+    /** Runs on a worker. */
+    private List<@Nullable ByteString> runJob(ConfirmedReads confirmed, StoreSnapshot snapshot, CachedRows jobRows) {
+        long startNanos = runtime.getNowNanos();
+        if (startNanos < nextBlockingNanos) {
+            return confirmed.executeReads(snapshot, jobRows, () -> false);
+        }
+        List<@Nullable ByteString> responses =
+                confirmed.executeReads(snapshot, jobRows, () -> runtime.getNowNanos() - startNanos < FILE_READ_NANOS);
+        long durationNanos = runtime.getNowNanos() - startNanos;
+        if (durationNanos >= SLOW_JOB_NANOS) {
+            nextBlockingNanos = startNanos + SLOW_JOB_BACKOFF_FACTOR * durationNanos;
+        }
+        return responses;
     }
 
     private void finishReads(
@@ -139,6 +171,7 @@ final class ImmediateReads {
                 currentReads.countLocalRead(confirmed.isAtFollower(index));
             }
         }
+        hasMissedCache = confirmed.hasMissedCache();
         receiver.acceptResponses(confirmed.getReads(), responses);
     }
 }

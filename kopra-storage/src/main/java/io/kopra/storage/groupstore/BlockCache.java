@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries are appended to a ring of chunks. Before a chunk is reused, the entries that are worth keeping move to its
  * start: all live ones while the cache has room, and otherwise those that can pay a credit. A read earns one. Small
- * entries start with several, because a miss costs about the same at any size.
+ * entries start with several, because a miss costs about the same at any size. Entries with a negative key are
+ * <i>resident</i>: they pay nothing while they are within their share of the cache.
  */
 final class BlockCache implements AutoCloseable {
     private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -32,6 +33,8 @@ final class BlockCache implements AutoCloseable {
 
     /** Lower, because the end of each checkpoint removes many entries. */
     private static final double FULL_FRACTION = 0.7;
+
+    private static final double MAX_RESIDENT_FRACTION = 0.25;
 
     /** Bounds the work of one insertion. */
     private static final int MAX_RECYCLED_CHUNKS = 8;
@@ -65,9 +68,11 @@ final class BlockCache implements AutoCloseable {
     private final AtomicIntegerArray pinCounts;
     private final int[] usedBytes;
 
-    private int residentChunkCount = 1;
+    private int touchedChunkCount = 1;
     private int currentChunkIndex;
     private long liveBytes;
+    private long residentBytes;
+    private volatile boolean isCompacting;
     private int replacementCount;
 
     BlockCache(MemorySource memory, long capacityBytes) {
@@ -164,6 +169,7 @@ final class BlockCache implements AutoCloseable {
                 .put(offset + HEADER_BYTES, content, 0, sizeBytes);
         usedBytes[currentChunkIndex] += entryBytes;
         liveBytes += entryBytes;
+        residentBytes += key < 0 ? entryBytes : 0;
         replaceSlot(chooseSlot(key), slot);
     }
 
@@ -177,6 +183,16 @@ final class BlockCache implements AutoCloseable {
         return liveBytes >= FULL_FRACTION * getCapacityBytes();
     }
 
+    /** Returns whether resident entries take less than half of their share. */
+    synchronized boolean hasSpareResidentRoom() {
+        return residentBytes < MAX_RESIDENT_FRACTION / 2 * getCapacityBytes();
+    }
+
+    /** Returns whether {@link #putEntry} would wait longer than a reader should for an optional entry. */
+    boolean isBusy() {
+        return isCompacting;
+    }
+
     synchronized void removeEntry(long key) {
         int index = findSlot(key);
         if (index >= 0) {
@@ -185,7 +201,7 @@ final class BlockCache implements AutoCloseable {
     }
 
     synchronized long getMemoryBytes() {
-        return (long) residentChunkCount * chunkBytes + (long) Long.BYTES * slots.length();
+        return (long) touchedChunkCount * chunkBytes + (long) Long.BYTES * slots.length();
     }
 
     /** No lookup may run during or after this call. */
@@ -209,10 +225,15 @@ final class BlockCache implements AutoCloseable {
                 return false;
             }
             currentChunkIndex = (currentChunkIndex + 1) % usedBytes.length;
-            if (currentChunkIndex == residentChunkCount) {
-                residentChunkCount++;
+            if (currentChunkIndex == touchedChunkCount) {
+                touchedChunkCount++;
             } else if (pinCounts.compareAndSet(currentChunkIndex, 0, RECYCLING)) {
-                compactCurrentChunk();
+                isCompacting = true;
+                try {
+                    compactCurrentChunk();
+                } finally {
+                    isCompacting = false;
+                }
                 pinCounts.addAndGet(currentChunkIndex, -RECYCLING);
             }
         }
@@ -234,7 +255,7 @@ final class BlockCache implements AutoCloseable {
             if (index < 0 || slots.getPlain(index) != createSlot(key, offset)) {
                 continue;
             }
-            if (!keepsAll) {
+            if (!keepsAll && (key >= 0 || residentBytes > MAX_RESIDENT_FRACTION * getCapacityBytes())) {
                 int credits = buffer.get(offset + CREDITS_FIELD);
                 if (credits == 0) {
                     replaceSlot(index, 0);
@@ -309,7 +330,9 @@ final class BlockCache implements AutoCloseable {
         if (previous != 0) {
             ByteBuffer buffer = getBuffer(previous);
             buffer.put(getOffset(previous) + IS_LIVE_FIELD, (byte) 0);
-            liveBytes -= HEADER_BYTES + buffer.getInt(getOffset(previous) + LENGTH_FIELD);
+            int entryBytes = HEADER_BYTES + buffer.getInt(getOffset(previous) + LENGTH_FIELD);
+            liveBytes -= entryBytes;
+            residentBytes -= buffer.getLong(getOffset(previous) + KEY_FIELD) < 0 ? entryBytes : 0;
         }
     }
 

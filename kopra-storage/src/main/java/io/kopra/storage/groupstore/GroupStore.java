@@ -166,6 +166,9 @@ public final class GroupStore implements OrderedStore, Closeable {
                         pauseAction.run();
                     }
                 });
+                if (roots.preloadRoots(generations.getCurrent().checkpoint())) {
+                    maintenanceSignal.release();
+                }
             });
         } catch (DiskFullException e) {
             // Writes go on until the next memtable is full, and a later call repeats the checkpoint.

@@ -42,6 +42,7 @@ final class GroupWriter {
     private final TreeBuilder treeBuilder;
     private final PageBuilder deltaBuilder = new PageBuilder(PageRef.DELTA_LEVEL);
     private final RowCursor noChanges = new MergeCursor(List.of(), false);
+    private final int pageBytes;
     private final int foldBytes;
     private final int minLeafWeight;
     private final boolean foldsEagerly;
@@ -51,6 +52,7 @@ final class GroupWriter {
         this.reader = reader;
         this.writer = writer;
         this.treeBuilder = new TreeBuilder(reader, writer, settings.pageBytes());
+        this.pageBytes = settings.pageBytes();
         this.foldBytes = settings.foldBytes();
         this.minLeafWeight = (int) (settings.pageBytes() * MIN_LEAF_CHANGE_FRACTION);
         this.foldsEagerly = foldsEagerly;
@@ -93,6 +95,10 @@ final class GroupWriter {
         if (tree != null && tree.level() == 0) {
             boolean mergesAll = mergedCount > 0 && mergedCount == deltas.size();
             isFold |= hasVictim || (mergesAll && tree.pageBytes() <= 2 * total.sizeBytes());
+            // A read of an evicted group takes a file read for each page. The leaf is in memory now, and is small.
+            isFold |= tree.pageBytes() + total.sizeBytes() <= pageBytes
+                    && reader.cache().isFull()
+                    && reader.cache().wasUsed(tree.address());
             isCompleteFold = isFold;
         }
         List<PageRef> mergedDeltas = isFold ? deltas : deltas.subList(0, mergedCount);

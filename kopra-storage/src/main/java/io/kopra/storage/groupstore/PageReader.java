@@ -26,7 +26,7 @@ record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> fai
             }
             content = loadContent(ref, cached);
         }
-        if (access == Access.BLOCKING) {
+        if (access == Access.BLOCKING && !cache.isBusy()) {
             cache.putEntry(ref.address(), content, content.length);
         }
         return new Page(new PinnedBytes(content));

@@ -19,6 +19,11 @@ final class RootIndex {
     private static final int HEADER_BYTES = 8;
     private static final byte UNKNOWN_LENGTH = -1;
 
+    private static final int ROOTS_PER_PRELOAD_STEP = 16_384;
+
+    /** Above every group key, which starts with a shard. */
+    private static final byte[] END_KEY = {(byte) 0xFF, (byte) 0xFF, (byte) 0xFF};
+
     private final BlockCache cache;
 
     /**
@@ -29,6 +34,9 @@ final class RootIndex {
 
     /** A part of every cache key. Changing it discards all entries. */
     private volatile long cacheEpoch;
+
+    /** Where {@link #preloadRoots} continues, or null once it has finished. */
+    private byte @Nullable [] nextPreloadKey = Keys.EMPTY;
 
     RootIndex(BlockCache cache, int stripeCount) {
         this.cache = cache;
@@ -46,15 +54,42 @@ final class RootIndex {
         byte[] root = Objects.requireNonNullElse(
                         checkpoint.view().getValue(IndexTable.GROUPS, group.bytes()), ByteString.EMPTY)
                 .toByteArray();
-        if (access == Access.BLOCKING) {
-            synchronized (this) {
-                int lastChange = lastChanges[getStripe(group)];
-                if (lastChange <= checkpoint.number()) {
-                    cacheRoot(group, lastChange, root, null);
-                }
-            }
+        if (access == Access.BLOCKING && !cache.isBusy()) {
+            cacheUnchangedRoot(group, checkpoint, root);
         }
         return GroupRoot.decodeRoot(root);
+    }
+
+    /**
+     * Caches the next roots of a scan over all groups, and returns whether more follow. A root costs that scan a
+     * twentieth of a look-up, and after a start nearly every request is the first for its group. One thread calls this.
+     */
+    boolean preloadRoots(Checkpoint checkpoint) {
+        byte[] startKey = nextPreloadKey;
+        nextPreloadKey = null;
+        if (startKey == null) {
+            return false;
+        }
+        int[] rootCount = {0};
+        checkpoint.view().scanRange(IndexTable.GROUPS, new KeyRange(startKey, END_KEY), false, (key, root) -> {
+            if (rootCount[0]++ == ROOTS_PER_PRELOAD_STEP) {
+                nextPreloadKey = key.toByteArray();
+                return false;
+            }
+            GroupKey group = new GroupKey(key.toByteArray());
+            if (!cache.mayContain(createCacheKey(group))) {
+                cacheUnchangedRoot(group, checkpoint, root.toByteArray());
+            }
+            return cache.hasSpareResidentRoom();
+        });
+        return nextPreloadKey != null;
+    }
+
+    private synchronized void cacheUnchangedRoot(GroupKey group, Checkpoint checkpoint, byte[] root) {
+        int lastChange = lastChanges[getStripe(group)];
+        if (lastChange <= checkpoint.number()) {
+            cacheRoot(group, lastChange, root, null);
+        }
     }
 
     /** Starts the first cache miss of {@link #readRoot}. */
@@ -140,7 +175,7 @@ final class RootIndex {
         cache.putEntry(createCacheKey(group), entry, entry.length);
     }
 
-    /** The keys of pages are their addresses, which are positive. */
+    /** The keys of pages are their addresses, which are positive. A negative key also makes an entry resident. */
     private long createCacheKey(GroupKey group) {
         return (group.hash() + cacheEpoch) | Long.MIN_VALUE;
     }

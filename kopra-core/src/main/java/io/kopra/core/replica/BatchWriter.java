@@ -26,6 +26,12 @@ public final class BatchWriter {
     /** What one sync adds to the WAL besides its records, at most. */
     private static final int BATCH_OVERHEAD_BYTES = 4096;
 
+    /**
+     * What a replica with unwritten effects adds to the backlog. It stays on the heap, and a young collection
+     * copies its small objects far more slowly than payloads (journal/proposal-batches.md).
+     */
+    private static final long UNWRITTEN_REPLICA_BYTES = 4096;
+
     /** A batch is submitted when it reaches this size, without waiting for the end of the iteration. */
     private static final int TARGET_BATCH_BYTES = 8 << 20;
 
@@ -57,6 +63,7 @@ public final class BatchWriter {
     private long nextAgingNanos;
     private long walBytes;
     private long unwrittenBytes;
+    private int unwrittenReplicaCount;
 
     /** The incarnation whose syncs go to the disk proof, or 0 while the disk is not verified. */
     private long provenRunId;
@@ -138,6 +145,11 @@ public final class BatchWriter {
     /** Returns whether bulk transfers must wait, so that the bytes in flight never make the storage {@link #isBacklogged}. */
     public boolean isBehind() {
         return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes() / 4;
+    }
+
+    /** Counts a replica whose first unwritten effects are in the open batch. */
+    void countUnwrittenReplica() {
+        unwrittenReplicaCount++;
     }
 
     /** Counts what the open batch's compressed records add on the heap and in a replay. */
@@ -257,7 +269,9 @@ public final class BatchWriter {
         expandedBytes = 0;
         dueNanos = Long.MAX_VALUE;
 
-        unwrittenBytes += batchBytes;
+        long backlogBytes = batchBytes + UNWRITTEN_REPLICA_BYTES * unwrittenReplicaCount;
+        unwrittenReplicaCount = 0;
+        unwrittenBytes += backlogBytes;
         unsyncedSubmitNanos.add(runtime.getNowNanos());
         advanceRedoWindow(sequence, batchBytes);
         advanceAgedSequence(sequence);
@@ -270,7 +284,7 @@ public final class BatchWriter {
             afterSync.forEach(Runnable::run);
         };
         Runnable onWritten = () -> {
-            unwrittenBytes -= batchBytes;
+            unwrittenBytes -= backlogBytes;
             writtenSequence = sequence;
             afterWrite.forEach(Runnable::run);
         };

@@ -164,6 +164,7 @@ public final class ReplicaLog {
             batches.addWrite(new StoreWrite.ApplyEffects(replica.getGroupKey(), effects));
             if (replica.unwrittenEffects == null) {
                 replica.unwrittenEffects = new ArrayDeque<>(1);
+                batches.countUnwrittenReplica();
             }
             ArrayDeque<ByteString> unwritten = replica.unwrittenEffects;
             unwritten.add(effects);

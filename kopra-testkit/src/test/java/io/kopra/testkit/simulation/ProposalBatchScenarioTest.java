@@ -8,6 +8,8 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Response;
 import io.kopra.core.wire.Accept;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import java.util.List;
@@ -99,6 +101,21 @@ class ProposalBatchScenarioTest {
                 .as("the witnesses were in the batch")
                 .isZero();
         assertThat(durationNanos).isGreaterThan(LEASE_NANOS / 2);
+    }
+
+    @Test
+    void manyReplicasWithUnwrittenEffectsFillTheBacklog() {
+        List<String> manyGroupIds = ScriptedCluster.listGroupIds(260);
+        script.createGroups(manyGroupIds);
+        Runnable resume = script.getHardware(A).hungStore.addHold();
+        manyGroupIds.forEach(groupId -> script.submit(A, script.createWrite(groupId)));
+        script.runFor(3 * ROUND_TRIP_NANOS);
+
+        Response response = script.submit(A, script.createWrite(GROUP_ID)).awaitResponse();
+
+        assertThat(response.getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        resume.run();
+        script.commitWrite(A);
     }
 
     /** The leader is paused while its workers finish, so it proposes their results in one iteration. */

@@ -39,7 +39,7 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
     public void sendReport(Frame request, ShardMap shardMap, ProgressReport.Builder report) {
         Frame.Builder frame = createFrame(shardMap);
         if (request.getShardMapVersion() < shardMap.getVersion()) {
-            frame.setShardMap(shardMap);
+            frame.setShardMap(shardMap.toByteString());
         }
 
         sendFrame(
@@ -48,7 +48,7 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
     }
 
     public void sendShardMap(String address, ShardMap shardMap) {
-        sendFrame(address, createFrame(shardMap).setShardMap(shardMap));
+        sendFrame(address, createFrame(shardMap).setShardMap(shardMap.toByteString()));
     }
 
     private Frame.Builder createFrame(ShardMap shardMap) {

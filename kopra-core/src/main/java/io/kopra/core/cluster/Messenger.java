@@ -206,7 +206,7 @@ public final class Messenger {
         // The first frame after a change carries the new map, so that the receiver need not drop it.
         if (channel.attachedMapVersion < frame.getShardMapVersion()) {
             channel.attachedMapVersion = frame.getShardMapVersion();
-            frame.setShardMap(topology.getShardMap());
+            frame.setShardMap(topology.getEncodedShardMap());
         }
         Peer relay = findRelay(channel.memberId);
         frame.setReceiverMemberId(channel.memberId)
@@ -251,7 +251,7 @@ public final class Messenger {
                 == null) {
             Frame.Builder reply = headerFactory.get();
             if (frame.getShardMapVersion() < reply.getShardMapVersion()) {
-                reply.setShardMap(topology.getShardMap());
+                reply.setShardMap(topology.getEncodedShardMap());
             }
             runtime.environment().network().sendFrame(frame.getSenderAddress(), Lane.CONTROL, reply.build());
         }

@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -24,6 +25,7 @@ public final class Topology {
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private List<String> quarantinedProcedureNames = List.of();
     private ShardMap shardMap;
+    private ByteString encodedShardMap = ByteString.EMPTY;
     private boolean isDiskVerified = true;
 
     /** The shard in whose current epoch this node has promised to cast no more votes, or -1. */
@@ -54,6 +56,7 @@ public final class Topology {
                 .getShardsList()
                 .forEach(record -> builder.addShards(distinctRecords.computeIfAbsent(record, _ -> record)));
         shardMap = builder.build();
+        encodedShardMap = shardMap.toByteString();
         membersById.clear();
         shardMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
         Map<Integer, Peer> previousPeers = peersById;
@@ -108,6 +111,10 @@ public final class Topology {
 
     public ShardMap getShardMap() {
         return shardMap;
+    }
+
+    ByteString getEncodedShardMap() {
+        return encodedShardMap;
     }
 
     public int getMemberId() {

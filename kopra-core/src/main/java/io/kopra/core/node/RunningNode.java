@@ -35,6 +35,7 @@ import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.Evaluator;
+import io.kopra.core.wire.AttachedMaps;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.List;
@@ -274,8 +275,9 @@ final class RunningNode implements Membership.Host {
             messenger.relayFrame(frame);
             return;
         }
-        if (frame.getShardMap().getVersion() > getShardMap().getVersion()) {
-            adoptShardMap(frame.getShardMap());
+        ShardMap newerMap = AttachedMaps.findNewerMap(frame, getShardMap());
+        if (newerMap != null) {
+            adoptShardMap(newerMap);
         }
         if (frame.getShardMapVersion() != getShardMap().getVersion()) {
             messenger.exchangeShardMaps(frame);

@@ -13,6 +13,7 @@ import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.AttachedMaps;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,9 @@ public final class JoinRequester {
             shardMap = ShardMap.newBuilder().setClusterId(frame.getClusterId()).build();
             applyAfterNanos = nowNanos + INIT_WAIT_LEASES * runtime.intervals().leaseNanos();
         }
-        if (frame.getShardMap().getVersion() > shardMap.getVersion()) {
-            shardMap = frame.getShardMap();
+        ShardMap newerMap = AttachedMaps.findNewerMap(frame, shardMap);
+        if (newerMap != null) {
+            shardMap = newerMap;
             nextRequestNanos = 0;
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {

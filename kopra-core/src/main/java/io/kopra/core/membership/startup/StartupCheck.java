@@ -18,6 +18,7 @@ import io.kopra.core.proto.ResyncBaseline;
 import io.kopra.core.proto.Route;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.AttachedMaps;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -187,8 +188,9 @@ public final class StartupCheck {
         if (!isForThisNode(frame)) {
             return;
         }
-        if (frame.getShardMap().getVersion() > shardMap.getVersion() && !isFinished) {
-            adoptShardMap(frame.getShardMap());
+        ShardMap newerMap = AttachedMaps.findNewerMap(frame, shardMap);
+        if (newerMap != null && !isFinished) {
+            adoptShardMap(newerMap);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             Handshake handshake = message.getHandshake();

@@ -10,6 +10,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Frame;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -162,7 +163,7 @@ public final class SimulatedCluster {
 
     void sendFrame(Machine sender, String address, Lane lane, Frame frame) {
         if (frame.hasShardMap()) {
-            membership.recordMap(frame.getShardMap());
+            membership.recordMap(StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap()));
         }
         network.sendFrame(sender, requireNonNull(machinesByAddress.get(address), address), lane, frame);
     }

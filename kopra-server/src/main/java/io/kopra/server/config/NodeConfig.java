@@ -99,7 +99,9 @@ public record NodeConfig(
         private List<Path> procedureJars = List.of();
         private Timing timing = Timing.DEFAULT;
         private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;
-        private Duration iterationInterval = Duration.ofMillis(1);
+        /** A flush's fixed cost is a larger share of a smaller machine (journal/write-tail.md). */
+        private Duration iterationInterval = Duration.ofNanos(
+                Math.clamp(6_000_000 / Runtime.getRuntime().availableProcessors(), 1_000_000, 2_000_000));
 
         private Builder(String nodeName, String address, Path dataDirectory) {
             this.nodeName = nodeName;

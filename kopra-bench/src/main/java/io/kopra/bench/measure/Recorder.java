@@ -115,7 +115,8 @@ public final class Recorder {
                     stripe.operations[arrival.operation().ordinal()].recordTransaction(
                             outcome, latencyMicros, isWithinBudget);
                     stripe.sites[arrival.clientSite()].recordTransaction(outcome, latencyMicros, isWithinBudget);
-                    if (arrival.isUncontendedAtHome()) {
+                    ExperimentStats.record(arrival, latencyMicros, isWithinBudget);
+if (arrival.isUncontendedAtHome()) {
                         stripe.homeOverheads[arrival.budgetClass().ordinal()].recordTransaction(
                                 outcome, Math.max(0, latencyMicros - arrival.computeNetworkMicros()), isWithinBudget);
                     }

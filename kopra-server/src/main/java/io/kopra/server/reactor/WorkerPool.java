@@ -1,5 +1,7 @@
 package io.kopra.server.reactor;
 
+import io.kopra.client.transport.Experiment;
+
 import io.kopra.core.environment.Workers;
 import java.time.Duration;
 import java.util.List;
@@ -57,8 +59,8 @@ final class WorkerPool implements Workers {
 
     @Override
     public <T> void submitJob(Supplier<T> job, Consumer<T> onResult) {
-        roundJobCount++;
-        queuedJobCount.incrementAndGet();
+        if (Experiment.inline > 0) { submitShortJob(job, onResult); return; }
+roundJobCount++; queuedJobCount.incrementAndGet();
         queuedJobs.add(new Job<>(job, onResult, round));
     }
 

@@ -1,7 +1,5 @@
 package io.kopra.client;
 
-import io.kopra.client.transport.Experiment;
-
 import io.kopra.client.transport.FlushPacer;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
@@ -54,7 +52,6 @@ final class FlushScheduler {
 
     private void runFlushes() {
         isFlushDelayed = false;
-pacer.intervalNanos = Experiment.client > 0 ? Experiment.client * 1000L : 1000000;
         nextFlushNanos = pacer.recordFlush(System.nanoTime());
         for (Runnable flush; (flush = flushes.poll()) != null; ) {
             flush.run();

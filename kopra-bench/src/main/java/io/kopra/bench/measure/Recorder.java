@@ -115,8 +115,7 @@ public final class Recorder {
                     stripe.operations[arrival.operation().ordinal()].recordTransaction(
                             outcome, latencyMicros, isWithinBudget);
                     stripe.sites[arrival.clientSite()].recordTransaction(outcome, latencyMicros, isWithinBudget);
-                    ExperimentStats.record(arrival, latencyMicros, isWithinBudget);
-if (arrival.isUncontendedAtHome()) {
+                    if (arrival.isUncontendedAtHome()) {
                         stripe.homeOverheads[arrival.budgetClass().ordinal()].recordTransaction(
                                 outcome, Math.max(0, latencyMicros - arrival.computeNetworkMicros()), isWithinBudget);
                     }

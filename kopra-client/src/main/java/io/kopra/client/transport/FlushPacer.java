@@ -12,7 +12,7 @@ public final class FlushPacer {
     /** Random arrivals often leave one delay without a batch, and seldom this many in a row. */
     static final int MIN_EMPTY_DELAYS = 4;
 
-    public long intervalNanos;
+    private final long intervalNanos;
 
     /** The time at which the bucket is full again. */
     private long refilledNanos;

@@ -1,7 +1,5 @@
 package io.kopra.server.reactor;
 
-import io.kopra.client.transport.Experiment;
-
 import io.kopra.client.transport.FlushPacer;
 import io.kopra.core.environment.Workers;
 import io.netty.channel.EventLoop;
@@ -39,7 +37,7 @@ public final class Reactor {
             .toList();
     private final long[] inputBytes = new long[queues.size()];
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
-    private long intervalNanos;
+    private final long intervalNanos;
     private final FlushPacer pacer;
     private final Consumer<Throwable> failureHandler;
     private final WorkerPool workers;
@@ -193,14 +191,12 @@ public final class Reactor {
         while (true) {
             long startNanos = getNanos();
             workers.startRound();
-Stalls.record(startNanos);
-if (Experiment.interval > 0) { intervalNanos = pacer.intervalNanos = Experiment.interval * 1000L; }
             int eventCount = runEvents(startNanos);
             if (isStopped) {
                 return;
             }
             hasUnflushedEvent = false;
-            Stalls.phase(3);long dueNanos = finishIteration.getAsLong();Stalls.phase(6);
+            long dueNanos = finishIteration.getAsLong();
             if (isStopped) {
                 return;
             }
@@ -208,7 +204,7 @@ if (Experiment.interval > 0) { intervalNanos = pacer.intervalNanos = Experiment.
             for (Runnable task; (task = flushTasks.poll()) != null; ) {
                 task.run();
             }
-            Stalls.phase(7);iterationCount = Math.incrementExact(iterationCount);
+            iterationCount = Math.incrementExact(iterationCount);
             if (wasDelayed) {
                 pacer.recordDelay(eventCount);
             }
@@ -222,21 +218,22 @@ if (Experiment.interval > 0) { intervalNanos = pacer.intervalNanos = Experiment.
         long deadlineNanos = startNanos + MAX_EVENT_NANOS;
         long jobDeadlineNanos = startNanos + intervalNanos / 2;
         int eventCount = runQueue(getQueue(Priority.CONTROL), deadlineNanos);
-        Stalls.phase(1);runJobCallbacks(); if (isKeepingUp) {
+        runJobCallbacks();
+        if (isKeepingUp) {
             // Every queue will be served, so the workers can run the jobs of these requests beside the other events.
             eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos);
             workers.dispatchJobs(getNanos());
         }
-        Stalls.phase(2);eventCount += runQueue(getQueue(Priority.STORAGE), deadlineNanos);Stalls.phase(3);
+        eventCount += runQueue(getQueue(Priority.STORAGE), deadlineNanos);
         eventCount += runQueue(getQueue(Priority.LIVE), deadlineNanos);
-        Stalls.phase(4);eventCount += runClientEvents(deadlineNanos);Stalls.phase(2);
+        eventCount += runClientEvents(deadlineNanos);
         eventCount += runQueue(getQueue(Priority.BULK), deadlineNanos);
         isKeepingUp = getNanos() < deadlineNanos;
         workers.dispatchJobs(getNanos());
         runJobCallbacks();
-        if (Experiment.noAwait == 0) awaitJobs(jobDeadlineNanos);
+        awaitJobs(jobDeadlineNanos);
         // Under load, the sync that the previous flush started ends at about this time.
-        Stalls.phase(5);return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
+        return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
     }
 
     /**
@@ -298,7 +295,7 @@ if (Experiment.interval > 0) { intervalNanos = pacer.intervalNanos = Experiment.
         }
         delayCount = Math.incrementExact(delayCount);
         for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
-            if (Experiment.spin == 0) LockSupport.parkNanos(this, remainingNanos);
+            LockSupport.parkNanos(this, remainingNanos);
         }
         return true;
     }

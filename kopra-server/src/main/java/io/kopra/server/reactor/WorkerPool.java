@@ -1,7 +1,5 @@
 package io.kopra.server.reactor;
 
-import io.kopra.client.transport.Experiment;
-
 import io.kopra.core.environment.Workers;
 import java.time.Duration;
 import java.util.List;
@@ -59,8 +57,8 @@ final class WorkerPool implements Workers {
 
     @Override
     public <T> void submitJob(Supplier<T> job, Consumer<T> onResult) {
-        if (Experiment.inline > 0) { submitShortJob(job, onResult); return; }
-roundJobCount++; queuedJobCount.incrementAndGet();
+        roundJobCount++;
+        queuedJobCount.incrementAndGet();
         queuedJobs.add(new Job<>(job, onResult, round));
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.replica;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.environment.CacheLines;
@@ -11,6 +12,7 @@ import io.kopra.core.proto.Placement;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,13 @@ final class HeaderCache {
     private static final int CHUNK_SLOTS = 1 << 15;
 
     private static final int PLACEMENT_INDEX_BITS = 8;
+    private static final int PREFETCHED_BUCKET_COUNT = 32;
+
+    /** Beyond this part of the slots, many buckets are full. */
+    private static final double MAX_INITIAL_FRACTION = 0.75;
+
+    @SuppressWarnings("ArrayRecordComponent") // Slots are never compared.
+    record EncodedSlot(String groupId, int idHash, byte[] content) {}
 
     /** Each entry is the group id's hash, then the slot number plus one; or 0. */
     private final long[] index;
@@ -59,6 +68,7 @@ final class HeaderCache {
     private ByteBuffer[] chunks = {};
     private int slotCount;
     private int victimWay;
+    private boolean wasCleared;
 
     HeaderCache(int maxHeaders) {
         bucketCount = Math.ceilDiv(maxHeaders, BUCKET_WAYS);
@@ -119,17 +129,7 @@ final class HeaderCache {
         }
         int headerBytes =
                 header.size() <= Math.min(MAX_HEADER_BYTES, MAX_SLOTS_PER_HEADER * partBytes) ? header.size() : 0;
-        boolean isIdle = replica.hasRows() && replica.isFullyCommitted();
-        long position =
-                isIdle ? ClientPositions.computePosition(replica.getCommitPosition(), 0, replica.getState()) : 0;
-        ByteBuffer.wrap(slotCopy)
-                .putLong(POSITION_FIELD, position)
-                .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
-                .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
-                .put(ALTERNATE_ROWS_FIELD, (byte) (replica.getState().getUsesAlternateRows() ? 1 : 0))
-                .put(HEADER_LENGTH_FIELD, (byte) headerBytes)
-                .put(ID_LENGTH_FIELD, (byte) id.length)
-                .put(ID_FIELD, id);
+        writeSlotStart(replica, id, headerBytes, slotCopy);
         for (int part = 0, offset = 0; part == 0 || offset < headerBytes; part++, offset += partBytes) {
             header.substring(offset, Math.min(offset + partBytes, headerBytes)).copyTo(slotCopy, ID_FIELD + id.length);
             int presentSlot = findSlot(replica.idHash + part, id);
@@ -138,8 +138,66 @@ final class HeaderCache {
         }
     }
 
+    /** Returns null if the header needs more than one slot. Any thread may call this. */
+    static @Nullable EncodedSlot tryEncodeSlot(Replica replica, ByteString header) {
+        byte[] id = replica.getGroupId().getBytes(StandardCharsets.UTF_8);
+        if (ID_FIELD + id.length + header.size() > SLOT_BYTES) {
+            return null;
+        }
+        byte[] content = new byte[SLOT_BYTES];
+        writeSlotStart(replica, id, header.size(), content);
+        header.copyTo(content, ID_FIELD + id.length);
+        return new EncodedSlot(replica.getGroupId(), replica.idHash, content);
+    }
+
+    /**
+     * Adds headers that were read from the store at any time since this cache was created, and returns whether it takes
+     * more. Such a header is still the latest if its group has never been put here, which is certain while the group's
+     * bucket lacks its hash and has a free way.
+     */
+    boolean tryAddInitialHeaders(List<EncodedSlot> slots) {
+        if (wasCleared) {
+            return false;
+        }
+        for (List<EncodedSlot> slice : Lists.partition(slots, PREFETCHED_BUCKET_COUNT)) {
+            slice.forEach(encoded -> prefetchBucket(encoded.idHash()));
+            for (EncodedSlot encoded : slice) {
+                if (wasNeverPut(encoded.idHash())) {
+                    int slot = allocateSlot(encoded.idHash());
+                    getChunk(slot).put(getOffset(slot), encoded.content());
+                }
+            }
+        }
+        return slotCount < MAX_INITIAL_FRACTION * bucketCount * BUCKET_WAYS;
+    }
+
+    private boolean wasNeverPut(int idHash) {
+        int firstEntry = computeFirstEntry(idHash);
+        for (int entry = firstEntry; entry < firstEntry + BUCKET_WAYS; entry++) {
+            if (index[entry] == 0 || getHash(entry) == idHash) {
+                return index[entry] == 0;
+            }
+        }
+        return false;
+    }
+
+    private static void writeSlotStart(Replica replica, byte[] id, int headerBytes, byte[] content) {
+        boolean isIdle = replica.hasRows() && replica.isFullyCommitted();
+        long position =
+                isIdle ? ClientPositions.computePosition(replica.getCommitPosition(), 0, replica.getState()) : 0;
+        ByteBuffer.wrap(content)
+                .putLong(POSITION_FIELD, position)
+                .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
+                .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
+                .put(ALTERNATE_ROWS_FIELD, (byte) (replica.getState().getUsesAlternateRows() ? 1 : 0))
+                .put(HEADER_LENGTH_FIELD, (byte) headerBytes)
+                .put(ID_LENGTH_FIELD, (byte) id.length)
+                .put(ID_FIELD, id);
+    }
+
     void clearHeaders() {
         Arrays.fill(index, 0);
+        wasCleared = true;
         slotCount = 0;
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.replica;
 
+import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.proto.GroupHeader;
@@ -62,6 +63,8 @@ public final class ReplicaCache {
             insertReplica(replica);
             writer.addDirtyReplica(replica, replica.dirtySequence);
         }
+        new HeaderPreloader(runtime, headers, topology.getSite(), loadingGroups.keySet())
+                .preloadHeaders(ByteString.EMPTY);
     }
 
     /** Returns whether so much work waits for the disk that new work should be dropped. */

@@ -9,6 +9,7 @@ import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.LastDeletion;
 import io.kopra.core.proto.Placement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,29 @@ class GroupLookupTest {
             headers.putHeader(replica, expectedHeaders.get(groupId).toByteString());
         }
         assertThat(longHeaderHitCount).isGreaterThan(100);
+    }
+
+    @Test
+    void neverReplacesChangedHeaderByInitialOne() {
+        List<HeaderCache.EncodedSlot> initialSlots = new ArrayList<>();
+        for (int index = 0; index < 200; index++) {
+            Replica replica = createIdleReplica("group-" + index);
+            initialSlots.add(HeaderCache.tryEncodeSlot(
+                    replica, ReplicaCodec.createHeader(replica, 1).toByteString()));
+            if (index == 0) {
+                assertThat(headers.tryAddInitialHeaders(initialSlots)).isTrue();
+                assertThat(headers.findHeader("group-0")).isEqualTo(ReplicaCodec.createHeader(replica, 1));
+                assertThat(headers.findIdleGroup("group-0")).isEqualTo(new IdleGroup(1_007, PLACEMENT, 3, true));
+            }
+            replica.commitPosition = ++replica.lastPosition;
+            cacheHeader(replica);
+            headers.tryAddInitialHeaders(initialSlots);
+            assertThat(initialSlots.stream().map(slot -> headers.findIdleGroup(slot.groupId())))
+                    .allMatch(group -> group == null || group.position() == 1_008);
+        }
+        headers.clearHeaders();
+        assertThat(headers.tryAddInitialHeaders(initialSlots)).isFalse();
+        assertThat(headers.findHeader("group-0")).isNull();
     }
 
     private void cacheHeader(Replica replica) {

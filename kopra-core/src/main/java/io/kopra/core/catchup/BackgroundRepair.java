@@ -27,6 +27,9 @@ import java.util.function.Consumer;
  * first, and repairs single groups only when that has ended.
  */
 public final class BackgroundRepair {
+    /** Bounds the pause of one step. After a stream most changes need no repair, so the pacer hardly limits them. */
+    private static final int MAX_CHANGES_PER_STEP = 320;
+
     private static final class Repair {
         final WorkKind kind;
         final long commitPosition;
@@ -163,7 +166,9 @@ public final class BackgroundRepair {
             hasMore |= scan.getValue().isActive();
         }
         // The index goes first, because it has the groups that this site reads.
-        while (backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND)) {
+        for (int count = 0;
+                count < MAX_CHANGES_PER_STEP && backlog.hasWaitingChange() && canStartWork(WorkKind.BEHIND);
+                count++) {
             pacer.chargeVisit();
             backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
         }

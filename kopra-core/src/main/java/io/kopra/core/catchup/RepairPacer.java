@@ -15,7 +15,7 @@ public final class RepairPacer {
     private static final double GROUP_COST = 2;
 
     /** The cost of a listed group that needs no repair. */
-    private static final double SKIPPED_GROUP_COST = 0.4;
+    private static final double SKIPPED_GROUP_COST = 0.12;
 
     /** A longer log arrives in several replies, one per round trip, which spreads its cost. */
     private static final int MAX_CHARGED_ENTRIES = 256;

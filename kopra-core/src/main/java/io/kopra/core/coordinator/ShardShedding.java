@@ -141,7 +141,7 @@ public final class ShardShedding {
     }
 
     /**
-     * Returns the last shards whose terms this node has yet to take back, as after an outage. Forwarding their requests
+     * Returns the last shards that another site leads and this node cannot read yet, as after an outage. Forwarding their requests
      * would load this node while it catches up, and costs the successor more than serving the clients (journal/log-stream.md).
      */
     private Redirect computeTakeoverRedirect() {
@@ -151,7 +151,8 @@ public final class ShardShedding {
             VoterSet voters = topology.findVotersIfVoting(shard);
             if (voters != null) {
                 Peer holder = voters.findPeer(terms.getHolderSite(shard, topology.getSite()));
-                if (holder == null || holder.isSuspected()) {
+                boolean canReadLocally = !voters.isOnStandby(shard) && leases.hasMajorityGrant(voters);
+                if (holder == null || holder.isSuspected() || canReadLocally) {
                     break;
                 }
                 builder.setShardCount(shardCount - shard).setSite(topology.getSiteName(holder.getSite()));

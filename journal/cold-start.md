@@ -108,3 +108,31 @@ quiet client. Many clients can still add up to a flood, since each has its own l
 |---|---|---|
 | Before | 1,425 ms | 7 |
 | Slow start | 279 ms | 2 |
+
+The node now decides that itself, and `SlowStart` is gone ([slow-machines.md](slow-machines.md)).
+
+## A default that needs no cache
+
+The cache was an optional step of three minutes, and without it a node paid for every branch. On each of six small machines, four nodes of one site ran at the same time with
+different options, each at 3,500 `mail` transactions a second. These are the means; one site has no replication.
+
+| Options | Loop, % of a core | C2 seconds in the first two minutes |
+|---|---|---|
+| Every branch, the former default | 28.0 | 15.1 |
+| The JVM's defaults | 25.8 | 17.5 |
+| Less inlining (chosen) | 25.5 | 8.6 |
+| Less inlining and `-XX:-C1ProfileBranches` | 26.8 | 11.0 |
+
+The last row was my attempt to turn off only the branch traps: without branch counts, none looks untaken. It kept half of the cost. On 32 quiet cores at
+280,000 a second, the JVM's defaults gave 25,600 transactions per core-second against 24,000 with every branch.
+
+| Option that was not built | Why |
+|---|---|
+| A cache in the release | It needs the same build of the JDK |
+| Training in the background of the first start | It took 520 CPU seconds, and the node that pays gains nothing until its next start |
+| A rehearsal inside the node, on a temporary cluster | It competes with the catch-up, and its profiles would decide the code for the real traffic |
+
+The price is the recompilation at a node's first outage. Site c was killed at 60,000 a second on five four-core machines, once with less inlining and once with every branch as well. The worst p99 of
+a second was 5.9 s against 3.2 s, and both runs stayed mostly under 90% in budget until c was back. The successor's machine lost 43% and 18% of a core to its host before the kill, so that is no sound comparison.
+
+A local cluster with more nodes than processors uses only C1. A hundred optimizing compilers need about 1,000 CPU seconds, and [scale.md](scale.md) found no bad start without them.

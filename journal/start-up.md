@@ -125,3 +125,20 @@ cluster four times in mirrored order: `mail` at 15,000 a second on 30,000 groups
 | 5104ccd | 3,850, 4,856; 3,833, 4,012; 3,681, 3,735; 3,417, 3,326; 3,276, 3,443 | 3,743 | 3,708 |
 
 That is 0.6% more CPU by the means and 1.9% by the medians. One fast run helps both: on the other four machines it is 3.2 to 5.5%. So the limit of 3% is not shown to hold, and the fixes were not timed apart from the rest.
+
+## Why a power loss of all sites took so long
+
+Reproduced on five four-core machines at 30,000 a second: the nodes resynced for 14 to 19 s, and each compared 85,000 groups.
+
+| Cause | Change |
+|---|---|
+| A header's sequence is that of its write-back, so the checkpoint before a listing put the whole redo window in scope | A ring of the latest records' key prefixes, which recovery rebuilds, names the groups that changed after the cursor |
+| Each source scanned all its headers twice for each rebooted peer, which grows with the number of groups | The same ring, and an index in the store of the groups with a tail or an unused promise |
+| Refusing the clients' retries took over half of the loop's time, with an exception for each, and clients go before the bulk lane | No exception, and a client sends a starting node one request at a time |
+
+A source still scans if the cursor is older than its ring or its replayed WAL, or if its data came from format 1, which has no such index. `resync_scans` counts that.
+A group that caught up after an outage keeps a promise above its accepted ballot until its next write, so a reboot soon after a long outage compares all of those. A promise that only a mark
+or a term has raised is no vote and could be left out. That changes the safety argument, and I did not do it.
+
+**My first version could lose a commit.** It fixed the changed groups at the summary and read the undecided ones at each listing. A tail that was committed in between was in neither set.
+4,340 seeds passed; an auditor found it by reading. `nodeFetchesAnOldTailThatItsPeerCommitsBetweenItsSummaryAndItsListing` fails on d9cdb88.

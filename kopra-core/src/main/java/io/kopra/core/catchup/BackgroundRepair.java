@@ -72,6 +72,8 @@ public final class BackgroundRepair {
     /** The streamed groups when no change was last unread. */
     private long earlierStreamedCount;
 
+    private long unreadOverdueNanos;
+
     /** {@code handlers} has an entry for each kind other than {@code BEHIND} and {@code TAIL}. */
     public BackgroundRepair(
             NodeRuntime runtime,
@@ -112,11 +114,16 @@ public final class BackgroundRepair {
      * unprocessed change of a backlog counts as a group.
      */
     public long getLaggingGroupCount() {
-        return replicaLog.countLaggingGroups() + estimateUnreadChanges() + Math.max(tailCount, previousTailCount);
+        return replicaLog.countLaggingGroups() + estimateOverdueChanges() + Math.max(tailCount, previousTailCount);
+    }
+
+    /** Like {@link #estimateUnreadChanges}, and 0 if it was that within the retry interval: under load a few are often unread. */
+    public long estimateOverdueChanges() {
+        return runtime.getNowNanos() < unreadOverdueNanos && !stream.isRunning() ? 0 : estimateUnreadChanges();
     }
 
     /** Returns the unprocessed changes, less one for each streamed group. It is 0 only if none is left and the stream has ended. */
-    public long estimateUnreadChanges() {
+    private long estimateUnreadChanges() {
         long changeCount = backlog.countUnprocessedChanges();
         long streamedCount = runtime.events().getCount(EventCounts.Event.STREAMED_GROUPS) - earlierStreamedCount;
         return changeCount == 0 && !stream.isRunning() ? 0 : Math.max(1, changeCount - streamedCount);
@@ -134,6 +141,7 @@ public final class BackgroundRepair {
 
         stream.expireQueries();
         if (estimateUnreadChanges() == 0) {
+            unreadOverdueNanos = runtime.getNowNanos() + runtime.intervals().getRetryNanos();
             earlierStreamedCount = runtime.events().getCount(EventCounts.Event.STREAMED_GROUPS);
         }
         int indexedKinds = replicas.pollIndexedKinds();

@@ -24,7 +24,7 @@ public final class ShardShedding {
     /** The requests a second that one tick takes back.  */
     private static final int STEP_REQUESTS_PER_SECOND = 400;
 
-    private static final int SATURATED_CPU_PERCENT = 85;
+    private static final int SATURATED_CPU_PERCENT = 80;
     private static final int RATE_SMOOTHING_TICKS = 50;
 
     /** A node has recovered while few of this many ticks are late. */
@@ -67,6 +67,7 @@ public final class ShardShedding {
     private long lastSheddingNanos;
     private int slowSuccessorTickCount;
     private double smoothedRequestRate;
+    private boolean hasSheddingPeer;
 
     // Derived from the shard map of this version.
     private long shardMapVersion;
@@ -123,9 +124,23 @@ public final class ShardShedding {
         return shard >= topology.getShardMap().getShardsCount() - shardCount;
     }
 
+    /** Returns the sites that shed {@code shard}, and whose term there another site holds by now. */
+    public int findRelievedSites(VoterSet voters, int shard, ShardTerms terms) {
+        int sites = 0;
+        if (phase != Phase.SERVING || hasSheddingPeer) {
+            for (int site = 0; site < voters.getSiteCount(); site++) {
+                sites |=
+                        terms.getHolderSite(shard, site) != site && isShed(voters, site, shard) ? SiteSets.of(site) : 0;
+            }
+        }
+        return sites;
+    }
+
     /** Called once per tick, before the takeovers and the lease requests. */
     public void runTick(boolean isReportDue) {
         LoadReport own = monitor.finishTick();
+        hasSheddingPeer = topology.getPeers().stream()
+                .anyMatch(peer -> monitor.getReport(peer).getShedShardCount() > 0);
         delaySheddingIfRateRose(own.getRequestsPerSecond());
         if (phase != Phase.SERVING || LoadMonitor.isSlow(own)) {
             updateShards();

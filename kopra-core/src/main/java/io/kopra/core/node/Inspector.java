@@ -56,7 +56,7 @@ final class Inspector {
                 .setMemberId(topology.getMemberId())
                 .setIncarnation(localVoter.incarnation())
                 .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
-                .setUnreadChangeCount(roles.backgroundRepair.estimateUnreadChanges())
+                .setUnreadChangeCount(roles.backgroundRepair.estimateOverdueChanges())
                 .setStandbyShardCount(roles.standby.getShardCount())
                 .setShedShardCount(roles.shedding.countShedShards())
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())

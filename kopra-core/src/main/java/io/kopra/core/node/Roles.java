@@ -217,7 +217,7 @@ final class Roles {
                 clocks);
         elections = new Elections(
                 runtime, topology, localVoter, messenger, replicas, replicaLog, terms, replicator, leases);
-        LeaderChoice leaderChoice = new LeaderChoice(runtime, topology, detector, terms, leases);
+        LeaderChoice leaderChoice = new LeaderChoice(runtime, topology, detector, terms, leases, shedding);
 
         repairer = new Repairer(
                 runtime,

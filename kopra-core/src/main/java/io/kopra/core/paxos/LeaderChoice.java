@@ -4,6 +4,7 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
@@ -22,14 +23,21 @@ public final class LeaderChoice {
     private final FailureDetector detector;
     private final ShardTerms terms;
     private final LeaseHolder leases;
+    private final ShardShedding shedding;
 
     public LeaderChoice(
-            NodeRuntime runtime, Topology topology, FailureDetector detector, ShardTerms terms, LeaseHolder leases) {
+            NodeRuntime runtime,
+            Topology topology,
+            FailureDetector detector,
+            ShardTerms terms,
+            LeaseHolder leases,
+            ShardShedding shedding) {
         this.runtime = runtime;
         this.topology = topology;
         this.detector = detector;
         this.terms = terms;
         this.leases = leases;
+        this.shedding = shedding;
     }
 
     /** Returns whether this node is the group's home, and is healthy and caught up enough to take the group back. */
@@ -66,6 +74,7 @@ public final class LeaderChoice {
         if (!detector.isHealthy()) {
             candidates = preferSites(candidates, ~SiteSets.of(ownSite));
         }
+        candidates = preferSites(candidates, ~shedding.findRelievedSites(voters, replica.getShard(), terms));
         int ballotSite = findBallotSite(replica);
         if (replica.getPromisedBallot().getRound() > 0 && SiteSets.contains(candidates, ballotSite)) {
             return ballotSite;

@@ -106,6 +106,25 @@ class SheddingScenarioTest {
     }
 
     @Test
+    void groupInWhichTheSlowNodeHasWonAnElectionStillMoves() {
+        Runnable restoreSpeed = script.getHardware(A).slowSync.addDelay(SLOW_SYNC_NANOS);
+        // The successor is then behind, so it passes the group's writes back to the slow node.
+        Runnable restoreEntries = script.dropMessages(message -> message.receiverSite() == SUCCESSOR
+                && message.message().getGroupId().equals(GROUP_ID));
+        for (int second = 0; second < 6; second++) {
+            responses.add(script.execute(SUCCESSOR, script.createWrite(GROUP_ID)));
+            writeFor(1);
+        }
+        restoreEntries.run();
+        writeFor(2);
+
+        script.commitWrite(SUCCESSOR);
+
+        assertThat(script.describeReplica(GROUP_ID, SUCCESSOR).getIsLeader()).isTrue();
+        restoreSpeed.run();
+    }
+
+    @Test
     void onePauseShedsNothing() {
         Runnable resumeNode = script.getHardware(A).pause.addHold();
         writeFor(1);

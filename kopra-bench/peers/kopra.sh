@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
-# Builds, starts, measures and stops a five-node Kopra cluster with mutual TLS and a trained AOT cache.
+# Builds, starts, measures and stops a five-node Kopra cluster with mutual TLS.
 peer=kopra
 store_class=KopraStore
 source "$(dirname "$0")/common.sh"
 
 build_distribution
-compgen -G "$distribution_directory/cache/*-nodes.aot" > /dev/null || "$distribution_directory/bin/kopra" create-cache --nodes
 library_directory=$distribution_directory/lib
 start_proxy 7400
 "$JAVA_HOME/bin/java" -cp "$library_directory/*" "$source_directory/src/KopraSetup.java" "$run_directory" 7400

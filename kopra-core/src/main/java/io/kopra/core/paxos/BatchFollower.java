@@ -58,8 +58,6 @@ public final class BatchFollower {
     private final ReplicaCache replicas;
     private final VoteSender votes;
     private final Retention retention;
-    private final DeferredVisits commits;
-    private final DeferredVisits settlements;
 
     /** By id, oldest first. */
     private final LinkedHashMap<Long, ReceivedBatch> receivedBatches = new LinkedHashMap<>();
@@ -79,8 +77,6 @@ public final class BatchFollower {
         this.replicas = replicas;
         this.votes = votes;
         this.retention = retention;
-        commits = new DeferredVisits(runtime, runtime.intervals().getLingerNanos() / 4);
-        settlements = new DeferredVisits(runtime, runtime.intervals().getLingerNanos() / 2);
     }
 
     /** Has the batch of {@code accept} vote for its entries, which have just been logged. Returns false if it cannot. */
@@ -113,15 +109,7 @@ public final class BatchFollower {
         ProposalBatch proposals = batch.proposals;
         long indexes = notice.indexes() & proposals.getOpenIndexes() & ~batch.committedIndexes;
         batch.committedIndexes |= indexes;
-        if (SiteSets.contains(proposals.recipients.readerSites(), localVoter.getSite())) {
-            proposals.prefetchProposals(indexes);
-            commitProposals(proposals, indexes);
-        } else {
-            commits.addVisit(proposals, indexes, openIndexes -> commitProposals(proposals, openIndexes));
-        }
-    }
-
-    private void commitProposals(ProposalBatch proposals, long indexes) {
+        proposals.prefetchProposals(indexes);
         long appliedIndexes = 0;
         for (long rest = indexes; rest != 0; rest &= rest - 1) {
             Proposal proposal = proposals.getFirstProposal(rest);
@@ -145,17 +133,12 @@ public final class BatchFollower {
     public void handleSettlement(
             MessageSender sender, BatchNotice notice, BatchNotice.Settlement settlement, Consumer<Replica> onSettled) {
         ReceivedBatch batch = findBatch(sender, notice);
-        if (batch != null) {
-            settlements.addVisit(
-                    batch.proposals,
-                    notice.indexes(),
-                    indexes -> settleProposals(batch, indexes, settlement, onSettled));
+        if (batch == null) {
+            return;
         }
-    }
-
-    private void settleProposals(
-            ReceivedBatch batch, long indexes, BatchNotice.Settlement settlement, Consumer<Replica> onSettled) {
         ProposalBatch proposals = batch.proposals;
+        long indexes = notice.indexes() & proposals.getOpenIndexes();
+        proposals.prefetchProposals(indexes);
         for (long rest = indexes; rest != 0; rest &= rest - 1) {
             Proposal proposal = proposals.getFirstProposal(rest);
             if (proposals.isInEpoch(proposal, localVoter)) {
@@ -165,7 +148,7 @@ public final class BatchFollower {
         }
         proposals.releaseSettledProposals(indexes, settlement, replicas);
         if (proposals.getOpenIndexes() == 0) {
-            receivedBatches.remove(proposals.id, batch);
+            receivedBatches.remove(proposals.id);
         }
     }
 

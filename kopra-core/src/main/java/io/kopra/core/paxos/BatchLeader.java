@@ -59,7 +59,6 @@ public final class BatchLeader {
         final BatchTally tally;
         int proposalCount;
         long committedIndexes;
-        long settledIndexes;
         long progressNanos;
         boolean isOverdue;
         /** The batch must stay until it expires, to pass on the votes for those proposals. */
@@ -93,7 +92,6 @@ public final class BatchLeader {
     private final WriteWindow window;
     private final WitnessSkipping skipping;
     private final Fallback fallback;
-    private final DeferredVisits settlements;
 
     /** By id, oldest first. */
     private final LinkedHashMap<Long, SentBatch> sentBatches = new LinkedHashMap<>();
@@ -128,7 +126,6 @@ public final class BatchLeader {
         this.window = window;
         this.skipping = skipping;
         this.fallback = fallback;
-        settlements = new DeferredVisits(runtime, runtime.intervals().getLingerNanos() / 2);
         lastBatchId = runtime.environment().random().nextLong(1L << 62);
     }
 
@@ -311,7 +308,7 @@ public final class BatchLeader {
     /** Settles the committed proposals that every live site has accepted and, if it holds rows, applied. */
     private void settleFinishedProposals(SentBatch batch) {
         ProposalBatch proposals = batch.proposals;
-        long indexes = batch.committedIndexes & ~batch.settledIndexes;
+        long indexes = batch.committedIndexes & proposals.getOpenIndexes();
         if (indexes == 0) {
             return;
         }
@@ -327,18 +324,18 @@ public final class BatchLeader {
         if (isStable || SiteSets.countSites(rowSites) == proposals.voters.getMajority()) {
             BatchNotice.Settlement settlement =
                     new BatchNotice.Settlement(batch.tally.getAcceptedSites(indexes), isStable);
-            settlements.addVisit(proposals, indexes, openIndexes -> settleProposals(batch, openIndexes, settlement));
+            settleProposals(batch, indexes, settlement);
         } else {
-            settleSeparately(batch, indexes & proposals.getOpenIndexes());
+            settleSeparately(batch, indexes);
         }
-        batch.settledIndexes |= indexes;
-        if ((proposals.getOpenIndexes() & ~batch.settledIndexes) == 0 && !batch.hasDetachedProposals) {
+        if (proposals.getOpenIndexes() == 0 && !batch.hasDetachedProposals) {
             sentBatches.remove(proposals.id);
         }
     }
 
     private void settleProposals(SentBatch batch, long indexes, BatchNotice.Settlement settlement) {
         ProposalBatch proposals = batch.proposals;
+        proposals.prefetchProposals(indexes);
         long settledIndexes = 0;
         for (long rest = indexes; rest != 0; rest &= rest - 1) {
             Proposal proposal = proposals.getFirstProposal(rest);

@@ -110,7 +110,9 @@ final class ProposalBatch {
 
     void prefetchProposals(long indexes) {
         List<Replica> replicas = new ArrayList<>(Long.bitCount(indexes));
-        collectReplicas(indexes, replicas);
+        for (long rest = indexes; rest != 0; rest &= rest - 1) {
+            replicas.add(getFirstProposal(rest).replica);
+        }
         Replica.prefetchReplicas(replicas);
     }
 
@@ -118,12 +120,6 @@ final class ProposalBatch {
     void prefetchFields(long indexes) {
         for (long rest = indexes; rest != 0; rest &= rest - 1) {
             getFirstProposal(rest).replica.prefetchFields();
-        }
-    }
-
-    void collectReplicas(long indexes, List<Replica> replicas) {
-        for (long rest = indexes; rest != 0; rest &= rest - 1) {
-            replicas.add(getFirstProposal(rest).replica);
         }
     }
 

@@ -76,3 +76,62 @@ Not built: moving leadership and reads away from a slow node. With 50 ms syncs, 
 busiest node's load onto its neighbor could spread an overload.
 
 [takeover.md](takeover.md) removes the elections and the reads that ask a majority.
+
+## At the peak, on five machines
+
+Five four-core virtual machines, `mail` at 60,000 a second, with c's process stopped for 15 to 25 s. Every figure is one run, other work changed
+the code between runs, and the hosts took 2 to 87% of a core from single machines. So counts decide here, and a few points of a share do not.
+At 8ee1b01 the stall was 3.5 s, and the rest of the cut had 64% in budget and 23% of the writes. [outages.md](../docs/outages.md#measured-outages) has the result.
+
+### Why healthy writes missed their budget
+
+A temporary patch timed each stage. I expected the pacing and the syncs. They were small, and the misses were tails.
+
+| Stage | p50, p90, p99 in ms |
+|---|---|
+| A frame's wait for the loop | 0.2, 0.8, 2 |
+| An iteration | 0.7, 1.4, 3 |
+| Evaluation on a worker | 0.7, 2, 5 |
+| A WAL batch until its sync is handled | 0.9, 2, 5 |
+| A frame's way to a peer, above the least, with BBR | 1.5, 4, 6 to 106 |
+| The same with CUBIC | 1.2, 3, mostly 4 to 15 |
+| From the proposal to a majority, less the round trip | 2.5, 9, 40 |
+
+BBR's delays hit one link at a time, which fits its periodic probe of the round trip. Young collections of 10 to 32 ms were most of the rest.
+
+### What only a dark site costs
+
+| Cost | Change | Effect |
+|---|---|---|
+| Retained entries, their replicas and their listings stayed on the heap for 1 s, and a busy group's for the redo window | They go to the store when the entry settles, and to the stored lists at the next tick | Pauses of 60 to 138 ms became 37 to 88 with cold groups only |
+| The collector touched new memory | `AlwaysPreTouch`, tried together with storing busy groups' entries | 16 to 47 ms |
+| Refusals during the failover | [A burst is not an overload](overload.md#a-burst-is-not-an-overload) | None at the successor; the stall fell from 5.9 s to about 2.5 |
+| Passes over retained entries that cannot be retired | An eighth of the rate while a peer is suspected | Up to 1.5% of the loop by the profile. Not timed |
+
+### The compiler
+
+For two seconds after the takeover, the successor did its peers' work about 2.4 times slower than later. Even with both trap limits at 0 it discarded 28 hot methods: by
+type speculation, which those limits do not cover, and at lambdas and classes that only a failure uses. It also compiled 300 methods in five seconds.
+
+| With less inlining | Compiler at b, 1 to 4 s after the cut | b's median latency in the third and fourth second | Stall |
+|---|---|---|---|
+| Default traps | 1.15 cores | 540, 250 ms | Over 2.6 s |
+| Every branch, no type speculation; two runs | 0.26, 0.27 cores | 460, 130 ms; 120, 24 ms | Over 2.5 s; 2.43 s |
+
+Default traps stay the default, since compiling every branch costs about 12% of the CPU at all times.
+
+### Not built
+
+| Option | Why not |
+|---|---|
+| Divide the dark site's groups between its two other full sites | By b's profile it saves 15% of b's loop and gives that to a. It helps only if each user also goes to the successor of the user's own shard. A load balancer sends them to the nearest site, and half of their reads would then cross 30 ms. Changing only the benchmark's routing would be a false gain |
+| Send entries to the nearest witness only | b is the nearest witness of d and e, so it would save one send in three, about 3% of its loop. At each hedge the other witness would have to fetch the retained log of every group, and the [stream](log-stream.md) needs each peer to have the entries |
+| Let d and e use a as their witness instead of b | About 19% of b's loop, for 10 of those writes' 25 ms |
+| A shorter lease | It shrinks the backlog, but raises idle CPU and false suspicions on small machines |
+| The live thread on four cores | Tried once. b's loop took 55% instead of 74, and seconds of the cut had 72 to 94% of the writes in budget, against 65 to 89 and 68 to 90 in two quiet runs without it. That is within the noise, for 0.05 to 0.15 cores |
+
+### What is left
+
+The profile of a dark site's successor and witnesses is flat. Each witness follows three to four times its usual entries, and sends and receives more.
+The median iteration grows only from 0.6 to 0.8 ms, but its p99 from 2 to 4-8 ms, and a write passes about seven iterations. The time to a majority
+goes from 2 to 5 ms at the median, and from 5 to 12 at p90. I did not separate the hosts' and the tunnels' share of those tails from Kopra's.

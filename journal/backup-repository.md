@@ -48,3 +48,36 @@ now about a third of it; the rest is the scan, two passes of TLS, collection and
 
 Live writes suffer during a backup: 95.2 to 98.0% in budget, against 99.2 to 100%. The five nodes share one disk and 32 cores, and the runs with a backup had a
 shorter warm-up (6 s, against 10 s), so the cause is not isolated. The rate is fixed; it does not follow live latency as catch-up does.
+
+# Reading the store, and sharing chunks
+
+That version had three limits: 50 MB for each core-second, a changed group copied whole, and every listing passing through the command.
+
+| Question | Chosen | Rejected, by reasoning |
+|---|---|---|
+| What a node reads | A current read without contents, which keeps the cut's rules, and then its own store on a backup thread, past the cache. A node without the rows still uses the query | Compressing in the query: every byte still passes the loop and TLS twice |
+| Chunk ends | Before a row whose key's hash is below its size, modulo 64 KiB, after at least 16 KiB. Smaller chunks lengthen the list that a changed group rewrites | The earlier backup's ends: they fragment after deletes. A rolling hash: a pass over all values |
+| Finding unchanged chunks | A keyed hash of the leaf addresses and the newer rows of the range, which reads only inner pages and deltas. If it differs, the SHA-256 of the content | The digest alone: writes little, but reads every changed mailbox whole. Changed ranges in the group's state: a cost on every commit |
+| The key of that hash | Random for each process, since a rolled-back disk reuses addresses. So a restart, like cleaning, costs a read but no write | An identity of the store that survives restarts |
+| The index | A constant size for each group, with the chunk list in a pack, and about 20,000 groups for each index. Partitions are powers of two, so they can split between backups | Chunk lists in the index: 0.1% of 60 TB in every backup |
+| Who lists | A voter of the partition, which sends tasks to the homes and writes the index | |
+
+Every page of a listing also wrote back all changed replicas. A backup's listings now share one write-back for each map.
+
+One node on a busy 32-core machine, with MinIO, single runs unless there are three figures:
+
+| Case | Result |
+|---|---|
+| A 2 GB group: full; after one new row | 1,019 MB in 32 s; 1.2 MB, nearly all of it the list, in 5.7, 5.0 and 5.2 s |
+| Restoring it | 40 s; every row was compared |
+| 640,000 groups in 64 shards, as dense as 40 million in 4,096: full; after 1% changed | 93 s; 8.6 s and 5.7 MB. The command took 10 s of CPU for either, and an index has 14 bytes for each group |
+| Restoring one of them | 5.0, 4.6, 4.3 s |
+| `verify`, which makes one request for each small group | 110 s |
+
+Five machines that wrote to one in-memory S3 stand-in reached 57, 71 and 75 MB/s each, where that machine received up to 187 MB/s. So docs/backup.md
+measures with a stand-in on each machine. [bulk-transfer.md](bulk-transfer.md) has the pacing.
+
+Without deleted ranges in the hash, `RangeVersionTest` and `BackupRepositoryTest` both fail. On five sites, a node was killed during a backup while rows were
+overwritten. That backup, and an incremental one under overwrites, each restored every row as it was at the cut.
+
+Not done: 40 million groups themselves. `restore --all`, `verify` and `delete` still read every index in the command, and `delete` holds every pack name.

@@ -194,6 +194,9 @@ public final class ShardShedding {
 
     private void updatePhase(LoadReport own, List<Peer> successors) {
         List<LoadReport> reports = successors.stream().map(monitor::getReport).toList();
+        if (!voterSets.isEmpty() && voterSets.stream().noneMatch(VoterSet::hasResponsiveMajority)) {
+            return; // This node was stalled or is cut off, so it suspects peers that have not failed.
+        }
         if (successors.isEmpty() || !canOthersServe(successors)) {
             if (phase != Phase.SERVING) {
                 delayShedding(backoffNanos);
@@ -222,8 +225,11 @@ public final class ShardShedding {
                                 SiteSets.countSites(voters.selectSites(this::isServing)) > voters.getMajority());
     }
 
+    /** Unlike a suspicion, this does not depend on how promptly this node handles replies. */
     private boolean isServing(Peer peer) {
-        return !peer.isSuspected() && monitor.getReport(peer).getShedShardCount() == 0;
+        return !peer.isDisconnected()
+                && peer.getLastHeartbeat().getIsHealthy()
+                && monitor.getReport(peer).getShedShardCount() == 0;
     }
 
     /** A node that relieves a peer, or serves its catch-up, does not shed, so that an overload cannot travel from site to site. */

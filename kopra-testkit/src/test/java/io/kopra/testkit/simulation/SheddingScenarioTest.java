@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which the home is slow or has restarted, while its groups are in use. */
 class SheddingScenarioTest {
@@ -161,12 +163,22 @@ class SheddingScenarioTest {
         restoreSpeed.run();
     }
 
-    @Test
-    void restartedNodeTakesItsShardsBackOneByOneFromABusySuccessor() {
+    /** A cold node can stall for so long in its first iteration that it suspects every peer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedNodeTakesItsShardsBackOneByOneFromABusySuccessor(boolean stallsAtStart) {
         Runnable restartNode = script.getMachine(A).cutPower();
         script.runFor(2 * LEASE_NANOS);
         readFor(2 * SECOND_NANOS);
         restartNode.run();
+        while (countShedShards(A) == 0) {
+            readFor(SECOND_NANOS / 100);
+        }
+        if (stallsAtStart) {
+            Runnable resumeNode = script.getHardware(A).pause.addHold();
+            readFor(LEASE_NANOS * 3 / 4);
+            resumeNode.run();
+        }
 
         List<Integer> shedCounts = new ArrayList<>();
         for (int step = 0; step < 50; step++) {

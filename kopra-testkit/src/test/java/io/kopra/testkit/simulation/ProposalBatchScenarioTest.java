@@ -12,7 +12,11 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.core.wire.Accept;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Proposals of several groups share their votes and notices, and each leaves its batch when it needs more. */
@@ -116,6 +120,40 @@ class ProposalBatchScenarioTest {
         assertThat(response.getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
         resume.run();
         script.commitWrite(A);
+    }
+
+    @Test
+    void votesOfAnEndedEpochCommitNothing() {
+        script.createGroups(groupIds);
+        script.sentMessages.clear();
+        Runnable allowResends = script.dropMessages(sent -> sent.body() instanceof Accept accept
+                && groupIds.contains(accept.groupId())
+                && accept.batchId() == Accept.NO_BATCH);
+        script.getMachine(ScriptedCluster.E).getData().wipeDisks().run();
+        // The map that admits the new member is being proposed.
+        script.runUntil(() -> script.sentMessages.stream().anyMatch(ScriptedCluster.SentMessage::isAccept));
+        Map<String, PendingResponse> writes = new HashMap<>();
+        do {
+            String groupId = groupIds.get(writes.size());
+            writes.put(groupId, script.submit(A, script.createWrite(groupId)));
+        } while (!script.cluster
+                .getScheduler()
+                .runUntil(
+                        () -> Objects.requireNonNull(script.getMachine(A).getStatus())
+                                        .getShardMapVersion()
+                                > 1,
+                        ROUND_TRIP_NANOS / 10));
+        List<PendingResponse> votedWrites = script.sentMessages.stream()
+                .filter(sent -> sent.senderSite() == B && sent.isAcceptedAt(2))
+                .flatMap(sent -> Stream.ofNullable(writes.get(sent.body().groupId())))
+                .filter(write -> !write.isAnswered())
+                .toList();
+
+        script.runFor(LEASE_NANOS);
+
+        assertThat(votedWrites).isNotEmpty().noneMatch(PendingResponse::isAnswered);
+        allowResends.run();
+        script.awaitSuccesses(votedWrites);
     }
 
     /** The leader is paused while its workers finish, so it proposes their results in one iteration. */

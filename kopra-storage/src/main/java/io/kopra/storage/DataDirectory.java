@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The directory of one node, locked against other processes. docs/storage.md has its layout. */
 public final class DataDirectory implements Closeable {
     private static final String FORMAT_FILE = "FORMAT";
-    private static final String FORMAT = "kopra-data 2";
+    private static final String FORMAT = "kopra-data 3";
 
     private static final String PREVIOUS_FORMAT = "kopra-data 1";
 

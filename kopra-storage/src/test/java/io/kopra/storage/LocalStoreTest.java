@@ -251,7 +251,7 @@ class LocalStoreTest {
 
         Files.delete(sparseFile);
         openStore().close();
-        assertThat(formatFile).hasContent("kopra-data 2");
+        assertThat(formatFile).hasContent("kopra-data 3");
     }
 
     @Test

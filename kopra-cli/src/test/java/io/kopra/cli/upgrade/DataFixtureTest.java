@@ -71,9 +71,9 @@ class DataFixtureTest {
 
     @Test
     void refusesAnUnknownFormatVersionByNameAndKeepsTheData() throws IOException {
-        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 3\n");
+        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 4\n");
 
-        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 3", "kopra-data 2");
+        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 4", "kopra-data 3");
         assertThat(directory.resolve("a/data/wal")).isNotEmptyDirectory();
     }
 

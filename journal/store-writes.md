@@ -69,13 +69,15 @@ All precede the resident roots of 9e7f7c0. The programs for the store alone and 
 
 | µs, new and 0.1.0, in pairs on one machine | cc1e328 | 837d87f |
 |---|---|---|
-| In memory | 62/98, 53/116, 61/121 | 56/106, 59/121 |
+| In memory | 62/98, 53/116, 61/121 | 56/106, 59/121, 60/104 |
 | Beyond memory | 89/146, 81/160, 106/157 | 85/129, 100/131, 101/156 |
 | One 2.4 GiB group | 67/76, 99/90 | 88/71, 105/69 |
 | Uniform deletes | 192/171, 170/135 | 197/206, 190/202 |
 
 The checksums of all answers were equal in every pair. So the store takes 46 to 63% of the old one's CPU in memory, and 51 to 76% beyond it.
 
+- **The 60% condition, on five sites.** The CPU of the store's threads and the workers, as in the earlier entry, was 56% of 0.1.0's in one pair on four-core servers at 50,000 a second, whose answers were not verified.
+  It was 63 and 53% in two verified pairs at 60,000, on one machine that other work overloaded. The margin is within the noise.
 - **Restart.** Three more restarts of 837d87f, with its larger memtables, have no timing, because my script polled the wrong port. The log of the last shows 5 s.
 - **Five sites, without the memory limit** but with the same small nodes and large data: 6,650 per core-second and 98.99% in budget. So most of the cost is missing the store's cache, and not the disk.
 - **Tails of the layouts.** The first runs of 1 KB rows and random keys had a p99 of 30 and 41 ms, against 8.5 and 15.5 for 0.1.0. I suspected the deletion of files. Repeated on a slightly later build with the disk's

@@ -179,6 +179,7 @@ public final class BackgroundRepair {
                 count++) {
             pacer.chargeVisit();
             backlog.processChange(replica -> tryStartWork(WorkKind.BEHIND, replica));
+            isBusy |= count == MAX_CHANGES_PER_STEP - 1;
         }
         pacer.getRate().recordStep(startNanos, runtime.getNowNanos(), !pacer.hasBackgroundCredit());
         isBusy |= !pacer.hasBackgroundCredit();

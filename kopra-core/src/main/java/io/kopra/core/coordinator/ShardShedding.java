@@ -26,10 +26,6 @@ public final class ShardShedding {
 
     private static final int SATURATED_CPU_PERCENT = 80;
     private static final int RATE_SMOOTHING_TICKS = 50;
-    private static final double MIN_SURGE_FACTOR = 1.25;
-
-    /** A higher rate at which this node is not fast becomes the normal one over about this many ticks. */
-    private static final int SURGE_SMOOTHING_TICKS = 500;
 
     /** A node has recovered while few of this many ticks are late. */
     private static final int RECOVERY_TICKS = 10;
@@ -71,10 +67,6 @@ public final class ShardShedding {
     private long lastSheddingNanos;
     private int slowSuccessorTickCount;
     private double smoothedRequestRate;
-
-    /** The smoothed requests a second of this node and its peers together. */
-    private double normalTotalRate;
-
     private boolean hasSheddingPeer;
 
     // Derived from the shard map of this version.
@@ -150,7 +142,6 @@ public final class ShardShedding {
         hasSheddingPeer = topology.getPeers().stream()
                 .anyMatch(peer -> monitor.getReport(peer).getShedShardCount() > 0);
         delaySheddingIfRateRose(own.getRequestsPerSecond());
-        delaySheddingInSurge(own);
         if (phase != Phase.SERVING || LoadMonitor.isSlow(own)) {
             updateShards();
             int successorSite = findSuccessorSite();
@@ -195,22 +186,6 @@ public final class ShardShedding {
             delayShedding(RATE_SMOOTHING_TICKS * runtime.intervals().getTickNanos());
         }
         smoothedRequestRate += (requestRate - smoothedRequestRate) / RATE_SMOOTHING_TICKS;
-    }
-
-    /**
-     * A surge of writes saturates the node that follows the most groups first. Its own rate then hardly rises, because it
-     * serves its peers before its clients, and shedding would only add to the cluster's work (journal/overload.md).
-     */
-    private void delaySheddingInSurge(LoadReport own) {
-        long totalRate = own.getRequestsPerSecond();
-        for (Peer peer : topology.getPeers()) {
-            totalRate += monitor.getReport(peer).getRequestsPerSecond();
-        }
-        if (totalRate > MIN_SURGE_FACTOR * normalTotalRate + STEP_REQUESTS_PER_SECOND) {
-            delayShedding(RATE_SMOOTHING_TICKS * runtime.intervals().getTickNanos());
-        }
-        normalTotalRate += (totalRate - normalTotalRate)
-                / (LoadMonitor.isFast(own) ? RATE_SMOOTHING_TICKS : SURGE_SMOOTHING_TICKS);
     }
 
     private void delayShedding(long delayNanos) {

@@ -151,16 +151,6 @@ class SheddingScenarioTest {
     }
 
     @Test
-    void nodeThatIsSlowAfterItsPeersLoadRoseShedsNothing() {
-        for (int step = 0; step < 50; step++) {
-            delayRequests(A);
-            readFor(SECOND_NANOS / 10);
-        }
-
-        assertThat(listSheddingCounts()).containsOnly(0L);
-    }
-
-    @Test
     void slowSuccessorPassesItsLoadNeitherOnNorBackToTheSlowNode() {
         Runnable restoreSpeed = script.getHardware(A).slowSync.addDelay(SLOW_SYNC_NANOS);
         writeFor(6);

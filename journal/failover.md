@@ -135,3 +135,6 @@ Default traps stay the default, since compiling every branch costs about 12% of 
 The profile of a dark site's successor and witnesses is flat. Each witness follows three to four times its usual entries, and sends and receives more.
 The median iteration grows only from 0.6 to 0.8 ms, but its p99 from 2 to 4-8 ms, and a write passes about seven iterations. The time to a majority
 goes from 2 to 5 ms at the median, and from 5 to 12 at p90. I did not separate the hosts' and the tunnels' share of those tails from Kopra's.
+
+A last run at a170208 compiled every branch and paused c for 60 s. It had 91% in budget before the fault and 56% of the writes, then 80% and 49%, with a stall of 2.7 s. The
+other run of that build also started low. I do not know whether the hosts or that build's longer iteration interval caused this.

@@ -195,3 +195,31 @@ that far behind. But a queue of undecoded bytes costs nothing, keeps its order, 
 
 With the first alone, the successor's backlog ended 5 s after the cut instead of 6 to 7, and its worst second had a p99 of 3.7 s. With both, and on
 other machines, it refused nothing.
+
+## Overloads that outlast their cause
+
+[speed.md](speed.md) has a `mail-write` run that stayed overloaded for three minutes, and suspects the hedges. To test that, five four-core machines ran
+`mail-write` on 300,000 groups with a surge of 5 s. One run each, on two sets of machines whose hosts were busy.
+
+| Build | Machines | Rate; surge | Served in the surge | In budget before | Afterwards |
+|---|---|---|---|---|---|
+| 8ee1b01 | 1 | 22,000; 48,000 | 37,000 | 41 to 94% | The same after 5 s, despite 11,000 hedges |
+| 2865274 | 2 | 22,000; 70,000 | 51,000 | 90 to 99% | 70 to 85% after 6 s, and 90% after 25 s |
+| 9e7f7c0 | 1 | 32,000; 70,000 | 51,000 | 70 to 94% | At most 54% for the remaining 32 s. b took over c's shards |
+| a170208 | 2 | 32,000; 70,000 | 48,000 | 34 to 79% | 0% for 35 s. The shards of c and e moved and returned |
+| 2865274 | 2 | 32,000; 70,000 | 43,000 | 12 to 40% | About 20,000 a second for 47 s. No shard moved. The host took 1.4 cores from b, which marked 199,000 groups and sent 170,000 fetches |
+| 2865274 | 1 | 32,000; 70,000 | 57,000 | 51 to 83% | At most 58% for 47 s. Shards moved, and c marked 55,000 groups |
+
+**So hedges alone do not sustain an overload, but a voter that falls behind does, and that is not fixed.** Leaders commit through the witnesses,
+so the write window sees no delay and admits as much as before. The voter still gets every entry, and from one second of delay on also lists, marks and
+fetches them. It needs more time for each write than it did before it fell behind. That fits the three-minute run, whose site c had slow syncs and fewer
+iterations, though its counters of marks were not kept.
+
+My wrong guess was that [shedding](slow-machines.md) caused it, since the one build without it had recovered. That build had a lower rate. 2865274 sheds nothing while
+the cluster's rate is a quarter above normal. It helped in neither run at 32,000, and a later commit removed it.
+
+Two remedies are untried: shrink the write window for a full site's delay too, but only to the size at which that site last kept up; or put a
+voter that is a second behind on standby, so that it gets the cheaper stream.
+
+With a surge of 30 s to 63,000 a second on 100,000 groups, commits fell from 50,000 a second to about 28,000. Queueing widened the time between a
+read and its commit, which caused a million stale refusals. The generator was probably saturated too, as a node that refused nothing had latencies of 10 s.

@@ -136,3 +136,11 @@ The price is the recompilation at a node's first outage. Site c was killed at 60
 a second was 5.9 s against 3.2 s, and both runs stayed mostly under 90% in budget until c was back. The successor's machine lost 43% and 18% of a core to its host before the kill, so that is no sound comparison.
 
 A local cluster with more nodes than processors uses only C1. A hundred optimizing compilers need about 1,000 CPU seconds, and [scale.md](scale.md) found no bad start without them.
+
+| `mail` at 30,000 a second on five four-core machines | In budget |
+|---|---|
+| One node killed and restarted, three times; 20 s after each start | 99.8, 98.4, 99.5% |
+| All five killed and restarted under that load, with less inlining and every branch, and a request timeout of 2 s | 98% after 18 s, 99.6% after 20 s |
+| The same twice with a timeout of 10 s, so with a backlog, on a later build | 98% after 22 s; 96% after 30 s |
+
+A cluster that has only been loaded is still out of budget for the first 4 to 8 s of reads. The row of 100 processes was not run with these options.

@@ -142,3 +142,15 @@ or a term has raised is no vote and could be left out. That changes the safety a
 
 **My first version could lose a commit.** It fixed the changed groups at the summary and read the undecided ones at each listing. A tail that was committed in between was in neither set.
 4,340 seeds passed; an auditor found it by reading. `nodeFetchesAnOldTailThatItsPeerCommitsBetweenItsSummaryAndItsListing` fails on d9cdb88.
+
+With these changes and an auditor's fix to the term table (72ccd99), the same run compared 4,000 to 7,000 groups with no scan. All nodes ran 14 s after the kill, against 24 s before; 6.5 s of that
+was the start of the JVM and the replay. **The problem is not solved.** The auditor's real power loss at 60,000 a second, soon after a slow disk and another reboot, stalled for 62 s, with about 22,000 groups,
+at most 10 MB and no scan. Untested suspects: the clients' retries still starve the bulk lane; 512 copies repeat each listing after 1 s, which adds to a slow source's queue. No run had more than 200,000 groups.
+
+## Two smaller findings of the audit
+
+**`status` withheld "fully replicated" under load.** Three conditions were nearly always true at some node: a group was marked because a change list had overtaken its entry; a stored list named an accept whose vote
+was merely late; and a peer had not read that list yet. Each now counts only once it is old. When no accept is in flight, the lists are judged as strictly as before. At 60,000 a second with no fault, about three samples in four now say it.
+
+**Idle frames of 2.9 KB.** Each lease message carries the term table. A resync added 8 to each shard's term as that shard finished, so an interrupted one left hundreds of ranges, and later ones kept them. That fits the audit's
+second power loss, but is inferred. A renewal now takes the highest term of any shard. A scripted test shows that the ranges merge; I did not measure idle frames on real processes.

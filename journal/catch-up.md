@@ -1,5 +1,7 @@
 # Catch-up, snapshots and half-accepted positions
 
+The repair of single groups, which this file describes, now follows a [stream](log-stream.md).
+
 ## One work index
 
 Marks, tails, retained entries and outboxes all need attention with no client, and after an outage there are millions of

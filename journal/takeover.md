@@ -128,5 +128,5 @@ cut and after it, 113,000 and 39,000 requests failed. So a cluster with no spare
 - **The first 3 to 4 s after the heal are worse than without the takeover.** I did not find the cause. Three suspects: the returning home is still a
   reader, so commits wait for it while it reads its lists; those lists are longer; and the hand-back abandons the writes in flight and needs an
   election for each group that is still marked. The next trial is to hand back only when few groups are marked.
-- **Catch-up is still group by group,** from entries in RocksDB. A stream from sequential segments was not built.
+- The stream, and the hand-back of each shard once it has caught up, came [later](log-stream.md).
 - A group that had more than four writes during the outage, or whose successor is not the site nearest to its origin, still needs an election.

@@ -93,13 +93,14 @@ final class GroupSnapshot implements StoreSnapshot {
             return;
         }
         IndexTable indexTable = IndexTable.fromTable(table);
+        KeyRange range = new KeyRange(start.toByteArray(), end.toByteArray());
         ReadGate gate = beginRead();
-        try (MergeCursor writes = new MergeCursor(listTableLayers(indexTable), isReverse)) {
-            new TableScan(writes, visitor)
-                    .scanRange(
-                            generation.checkpoint().view(),
-                            indexTable,
-                            new KeyRange(start.toByteArray(), end.toByteArray()));
+        try (MergeCursor writes = new MergeCursor(
+                listTableLayers(indexTable).stream()
+                        .map(rows -> rows.limitToRange(range))
+                        .toList(),
+                isReverse)) {
+            new TableScan(writes, visitor).scanRange(generation.checkpoint().view(), indexTable, range);
             addSkippedKeys(writes);
         } finally {
             gate.exitGate();

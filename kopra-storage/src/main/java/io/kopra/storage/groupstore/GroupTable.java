@@ -141,8 +141,8 @@ final class GroupTable {
         return Math.min(shard, MAX_PARTITION_COUNT - 1) * partitionCount / MAX_PARTITION_COUNT;
     }
 
-    boolean hasPartition(int partition) {
-        return partition >= 0 && partition < partitionCount;
+    int getLastPartition() {
+        return partitionCount - 1;
     }
 
     /** Returns the nodes of {@code partition}, in no order. */

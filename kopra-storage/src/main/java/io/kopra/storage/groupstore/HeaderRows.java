@@ -7,11 +7,30 @@ import java.util.PriorityQueue;
 /** The headers in a {@link GroupTable}. Scans are rare, so a cursor sorts each partition that it enters. */
 final class HeaderRows extends MemtableRows {
     private final GroupTable groups;
+    private final int head;
+
+    // Groups with rows and no header have nodes too, so an unbounded search for the next header may sort them all.
+    private final int firstPartition;
+    private final int lastPartition;
 
     /** The list at {@code head} has only the deleted ranges. */
     HeaderRows(ByteBuffer buffer, GroupTable groups, int head, int limit) {
+        this(buffer, groups, head, limit, 0, groups.getLastPartition());
+    }
+
+    private HeaderRows(
+            ByteBuffer buffer, GroupTable groups, int head, int limit, int firstPartition, int lastPartition) {
         super(buffer, SkipList.getRangesHead(buffer, head), limit);
         this.groups = groups;
+        this.head = head;
+        this.firstPartition = firstPartition;
+        this.lastPartition = lastPartition;
+    }
+
+    @Override
+    HeaderRows limitToRange(KeyRange range) {
+        return new HeaderRows(
+                buffer, groups, head, limit, groups.getPartition(range.start()), groups.getPartition(range.end()));
     }
 
     @Override
@@ -51,7 +70,7 @@ final class HeaderRows extends MemtableRows {
         int findFollowingNode(int node) {
             while (nodes.isEmpty()) {
                 partition += isReverse ? -1 : 1;
-                if (!groups.hasPartition(partition)) {
+                if (partition < firstPartition || partition > lastPartition) {
                     return 0;
                 }
                 if (groups.getFirstNode(buffer, partition) != 0) {

@@ -25,6 +25,11 @@ abstract sealed class MemtableRows permits RowArray, ListRows, HeaderRows {
     /** Returns the {@link ValueRef} of {@code key}, or 0. */
     abstract int findValue(byte[] key);
 
+    /** Returns rows whose cursors may omit the keys outside {@code range}. */
+    MemtableRows limitToRange(KeyRange range) {
+        return this;
+    }
+
     /** Returns a cursor that need not be closed. */
     abstract RowCursor openCursor(boolean isReverse);
 

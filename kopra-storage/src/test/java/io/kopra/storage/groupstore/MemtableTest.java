@@ -68,6 +68,26 @@ class MemtableTest {
         compareSnapshots(fixture);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void headerScanPassesNoGroupOfAnotherShard(boolean isReverse) {
+        Memtable memtable = new Memtable(new MemtableMemory(MemorySource.HEAP, 4 << 20), 4 << 20);
+        for (int shard = 0; shard < 1_000; shard += 10) {
+            memtable.writeRow(new GroupKey(StoreKeys.encodeGroupKey(shard, "group")), new byte[1], ByteString.EMPTY);
+        }
+        memtable.publishWrites();
+        KeyRange range = new KeyRange(
+                StoreKeys.createShardKey(500).toByteArray(),
+                StoreKeys.createShardKey(501).toByteArray());
+        RowCursor cursor = memtable.getTable(IndexTable.HEADERS, memtable.getPublishedBytes())
+                .limitToRange(range)
+                .openCursor(isReverse);
+
+        cursor.seekKey(range.getEntryBound(isReverse));
+
+        assertThat(cursor.skippedCount).isEqualTo(1);
+    }
+
     @Test
     void reusesTheLargestRetiredBlock() {
         MemtableMemory memory = new MemtableMemory(MemorySource.HEAP, 4_000);

@@ -113,7 +113,7 @@ final class RunningNode implements Membership.Host {
                 isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(),
                 evaluator);
         runId = nodeRecord.getRunsList().getLast().getRunId();
-        listingCheckpoints = new HeaderCheckpoints(topology, replicas, replicas::storeAllReplicasPaced);
+        listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,
                 topology,

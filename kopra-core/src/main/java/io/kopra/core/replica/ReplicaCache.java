@@ -264,11 +264,6 @@ public final class ReplicaCache {
         writer.storeAllReplicas(onStored);
     }
 
-    /** See {@link ReplicaWriter#storeAllReplicasPaced}. */
-    public void storeAllReplicasPaced(Runnable onStored) {
-        writer.storeAllReplicasPaced(onStored);
-    }
-
     /** See {@link ReplicaEvictor#evictIfCold}. */
     public void evictIfCold(Replica replica) {
         evictor.evictIfCold(replica);

@@ -14,9 +14,6 @@ final class ReplicaWriter {
     /** Bounds the pause that write-back adds to one batch. */
     static final int MAX_WRITE_BACKS_PER_BATCH = 4096;
 
-    /** About a millisecond of the event loop, which keeps live writes within their budget. */
-    private static final int PACED_WRITE_BACKS_PER_BATCH = 256;
-
     private final NodeRuntime runtime;
     private final BatchWriter batches;
     private final HeaderCache headers;
@@ -25,10 +22,6 @@ final class ReplicaWriter {
 
     /** The mask of the kinds that have gained a key in the store's work index since {@link #pollIndexedKinds}. */
     private int indexedKinds;
-
-    // Of the latest call of storeAllReplicasPaced.
-    private long pacedSequence;
-    private long pacingEndNanos;
 
     ReplicaWriter(NodeRuntime runtime, BatchWriter batches, HeaderCache headers) {
         this.runtime = runtime;
@@ -71,13 +64,6 @@ final class ReplicaWriter {
         awaitWriteBack(batches.getOpenSequence(), onStored);
     }
 
-    /** Like {@link #storeAllReplicas}, but in small batches for the first lease duration. */
-    void storeAllReplicasPaced(Runnable onStored) {
-        pacedSequence = batches.getOpenSequence();
-        pacingEndNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
-        awaitWriteBack(pacedSequence, onStored);
-    }
-
     private void awaitWriteBack(long sequence, Runnable onStored) {
         boolean isWrittenBack = getOldestSequence() > sequence;
         batches.runAfterWrite(isWrittenBack ? onStored : () -> awaitWriteBack(sequence, onStored));
@@ -87,15 +73,9 @@ final class ReplicaWriter {
     void writeBackDueReplicas() {
         requestedWriteBacks.forEach(this::writeBack);
         requestedWriteBacks.clear();
-        writeBackOldest(batches.getExpiredSequence(), MAX_WRITE_BACKS_PER_BATCH);
-        if (getOldestSequence() <= pacedSequence) {
-            boolean isPaced = runtime.getNowNanos() - pacingEndNanos < 0;
-            writeBackOldest(pacedSequence, isPaced ? PACED_WRITE_BACKS_PER_BATCH : MAX_WRITE_BACKS_PER_BATCH);
-        }
-    }
-
-    private void writeBackOldest(long maxSequence, int maxCount) {
-        for (int count = 0; count < maxCount && getOldestSequence() <= maxSequence; count++) {
+        for (int count = 0;
+                count < MAX_WRITE_BACKS_PER_BATCH && getOldestSequence() <= batches.getExpiredSequence();
+                count++) {
             writeBack(Objects.requireNonNull(dirtyReplicas.peekOldest()));
         }
     }

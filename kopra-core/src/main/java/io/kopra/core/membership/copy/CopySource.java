@@ -104,7 +104,7 @@ public final class CopySource {
         this.terms = terms;
         this.sender = sender;
         this.maxLeaseNanos = maxLeaseNanos;
-        checkpoints = new HeaderCheckpoints(topology, replicas, replicas::storeAllReplicas);
+        checkpoints = new HeaderCheckpoints(topology, replicas);
         summaries = new ResyncSummaries(runtime, topology, terms, sender, checkpoints, summaryFactory);
         lastStreamId = (long) localVoter.incarnation() << 40;
     }

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,6 @@ public final class HeaderCheckpoints {
 
     private final Topology topology;
     private final ReplicaCache replicas;
-    private final Consumer<Runnable> writeBack;
 
     /** For each incarnation that resyncs, the first checkpoint that started after its first request. */
     private final LinkedHashMap<Long, Long> minIndexesByRunId = new LinkedHashMap<>();
@@ -36,11 +34,9 @@ public final class HeaderCheckpoints {
     private Checkpoint stored = new Checkpoint(0, 0, false);
     private long startedCount;
 
-    /** {@code writeBack} stores every changed replica, and then runs its argument. */
-    public HeaderCheckpoints(Topology topology, ReplicaCache replicas, Consumer<Runnable> writeBack) {
+    public HeaderCheckpoints(Topology topology, ReplicaCache replicas) {
         this.topology = topology;
         this.replicas = replicas;
-        this.writeBack = writeBack;
     }
 
     /**
@@ -92,7 +88,7 @@ public final class HeaderCheckpoints {
     private void startCheckpoint() {
         Checkpoint checkpoint =
                 new Checkpoint(++startedCount, topology.getShardMap().getVersion(), topology.isDiskVerified());
-        writeBack.accept(() -> {
+        replicas.storeAllReplicas(() -> {
             stored = checkpoint;
             changedGroups.clear();
             List<Runnable> requests = waitingRequests;

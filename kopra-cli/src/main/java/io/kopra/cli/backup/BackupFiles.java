@@ -86,11 +86,11 @@ public final class BackupFiles {
                     offset -> progress.setCompleted(sizeBytes + offset));
         }
         packs.flushPack();
-        writeIndexes(index);
+        writeIndexes(index, sizeBytes);
         progress.finishStep();
     }
 
-    private void writeIndexes(BackupIndex source) {
+    private void writeIndexes(BackupIndex source, long fileBytes) {
         BackupManifest.Builder manifest = BackupManifest.newBuilder()
                 .setFormatVersion(Repository.FORMAT_VERSION)
                 .setBackupId(HexFormat.of().toHexDigits(source.header().getBackupId()))
@@ -113,6 +113,9 @@ public final class BackupFiles {
         }
         target.finishBackup(manifest.setGroupCount(source.groupCount())
                 .setRowCount(source.rowCount())
+                .setTotalBytes(fileBytes)
+                .setWrittenBytes(fileBytes)
+                .setUncompressedBytes(fileBytes)
                 .build());
     }
 

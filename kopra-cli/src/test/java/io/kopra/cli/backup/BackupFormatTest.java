@@ -61,6 +61,15 @@ class BackupFormatTest {
     }
 
     @Test
+    void reportsTheFileSizeWithoutConvertingAnyGroup() throws IOException {
+        Path file = writeFile(List.of(createChunk("a", 1, 0, true)));
+        try (Repository repository = BackupFiles.openFile(file, _ -> false, _ -> {})) {
+            assertThat(repository.openBackup(null).getManifest().getTotalBytes())
+                    .isEqualTo(Files.size(file));
+        }
+    }
+
+    @Test
     void namesTheCauseOfEachRefusal() throws IOException {
         byte[] futureVersion = Files.readAllBytes(writeFile(List.of()));
         futureVersion[11] = 2;

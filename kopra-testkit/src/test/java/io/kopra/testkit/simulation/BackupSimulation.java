@@ -185,6 +185,7 @@ final class BackupSimulation {
                         .setFirstShard(shard)
                         .setEndShard(shard + 1)
                         .setMinShardMapVersion(cutEpoch))
+                .setOmitsChangesSinceMap(true)
                 .build();
         List<ListGroupsResponse> pages = new ArrayList<>();
         for (int memberId : shardMap.getShards(shard).getMemberIdsList()) {

@@ -444,7 +444,7 @@ final class Roles {
         }
         forwarder.expireForwards();
         calls.expireCalls();
-        bulkPacer.updateRate(liveLatency::pollPressure);
+        bulkPacer.updateRate(liveLatency::pollPressure, liveLatency.getLateFraction());
         elections.retryElections();
         replicator.retryReplications();
         batchFollower.expireBatches();

@@ -42,22 +42,26 @@ public final class ShardCleaner {
         this.replicaLog = replicaLog;
         recovered.dirtyReplicas().forEach(replica -> occupiedShards.set(replica.getShard()));
         reviewShards();
-        runtime.queryStore(ShardCleaner::findOccupiedShards, shards -> {
+        BitSet otherShards = (BitSet) occupiedShards.clone();
+        otherShards.flip(0, topology.getShardMap().getShardsCount());
+        runtime.queryStore(snapshot -> findOccupiedShards(snapshot, otherShards), shards -> {
             occupiedShards.or(shards);
             reviewShards();
         });
     }
 
-    private static BitSet findOccupiedShards(StoreSnapshot snapshot) {
+    private static BitSet findOccupiedShards(StoreSnapshot snapshot, BitSet candidateShards) {
         BitSet shards = new BitSet();
-        for (int nextShard = -1; shards.length() > nextShard; ) {
-            nextShard = shards.length();
-            snapshot.scanRange(
-                    Table.HEADERS, StoreKeys.createShardKey(nextShard), StoreKeys.GROUP_END, false, (key, _) -> {
-                        shards.set(StoreKeys.parseShard(key));
-                        return false;
-                    });
-        }
+        candidateShards.stream()
+                .forEach(shard -> snapshot.scanRange(
+                        Table.HEADERS,
+                        StoreKeys.createShardKey(shard),
+                        StoreKeys.createShardKey(shard + 1),
+                        false,
+                        (_, _) -> {
+                            shards.set(shard);
+                            return false;
+                        }));
         return shards;
     }
 

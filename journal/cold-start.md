@@ -124,7 +124,7 @@ different options, each at 3,500 `mail` transactions a second. These are the mea
 | Less inlining and `-XX:-C1ProfileBranches` | 26.8 | 11.0 |
 
 The last row was my attempt to turn off only the branch traps: without branch counts, none looks untaken. It kept half of the cost. On 32 quiet cores at
-280,000 a second, the JVM's defaults gave 25,600 transactions per core-second against 24,000 with every branch.
+200,000 a second, the JVM's defaults gave 25,600 transactions per core-second against 22,400 with every branch, in one run each.
 
 | Option that was not built | Why |
 |---|---|

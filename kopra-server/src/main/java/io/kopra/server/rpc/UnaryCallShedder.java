@@ -26,17 +26,13 @@ import java.util.function.BooleanSupplier;
  */
 final class UnaryCallShedder extends Http2FrameListenerDecorator {
     /** A poll that takes longer than this to read its sockets is behind, and refuses its remaining calls. */
-    static final long MAX_POLL_NANOS = Duration.ofMillis(250).toNanos();
-    /** The limit while the thread is overloaded. The longer one lets a node work off the backlog of a pause. */
-    private static final long OVERLOADED_POLL_NANOS = Duration.ofMillis(40).toNanos();
-    /** A thread counts as overloaded for this long after a poll has reached its limit. */
-    private static final long OVERLOAD_NANOS = Duration.ofMillis(300).toNanos();
+    static final long MAX_POLL_NANOS = Duration.ofMillis(40).toNanos();
 
     /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
     static final int MIN_CALLS_PER_POLL = 256;
 
     /** After a refusal the socket is not read for this long, so that its next calls share their system calls. */
-    private static final long PAUSE_MILLIS = 800;
+    private static final long PAUSE_MILLIS = 400;
 
     private static final AsciiString PATH =
             AsciiString.of("/" + KopraGrpc.getExecuteMethod().getFullMethodName());
@@ -167,20 +163,14 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     /** One pass of an I/O thread over its readable sockets, after which it runs its tasks. */
     private static final class Poll {
         private int callCount;
-        private long deadlineNanos;
-        private long overloadEndNanos = System.nanoTime();
+        private long startNanos;
 
         boolean admitCall(ChannelHandlerContext context) {
-            long nowNanos = System.nanoTime();
             if (callCount++ == 0) {
-                deadlineNanos = nowNanos + (nowNanos - overloadEndNanos < 0 ? OVERLOADED_POLL_NANOS : MAX_POLL_NANOS);
+                startNanos = System.nanoTime();
                 context.executor().execute(() -> callCount = 0);
             }
-            if (callCount <= MIN_CALLS_PER_POLL || nowNanos - deadlineNanos < 0) {
-                return true;
-            }
-            overloadEndNanos = nowNanos + OVERLOAD_NANOS;
-            return false;
+            return callCount <= MIN_CALLS_PER_POLL || System.nanoTime() - startNanos < MAX_POLL_NANOS;
         }
     }
 }

@@ -31,9 +31,7 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
     static final int MIN_CALLS_PER_POLL = 256;
 
-    /** For this long after a refusal, a thread also pauses the sockets whose calls it admits. */
-    private static final long OVERLOAD_NANOS = Duration.ofMillis(100).toNanos();
-    /** A paused socket is not read for this long, so that its next calls and their responses share system calls. */
+    /** After a refusal the socket is not read for this long, so that its next calls share their system calls. */
     private static final long PAUSE_MILLIS = 400;
 
     private static final AsciiString PATH =
@@ -100,15 +98,11 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
         Http2Stream stream = http2.connection().stream(streamId);
         OptionalLong knownId = stream.getProperty(requestIdKey);
         if (knownId == null) {
-            if (isLast && POLL.get().isOverloaded()) {
-                pauseReading(context);
-            }
             return super.onDataRead(context, streamId, data, padding, isLast);
         }
         long requestId = knownId.orElseGet(() -> findRequestId(data));
         if (isLast) {
             writeRefusal(context, streamId, requestId);
-            POLL.get().recordRefusal();
             pauseReading(context);
         } else {
             stream.setProperty(requestIdKey, OptionalLong.of(requestId));
@@ -170,15 +164,6 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     private static final class Poll {
         private int callCount;
         private long startNanos;
-        private long overloadEndNanos = System.nanoTime();
-
-        void recordRefusal() {
-            overloadEndNanos = System.nanoTime() + OVERLOAD_NANOS;
-        }
-
-        boolean isOverloaded() {
-            return System.nanoTime() - overloadEndNanos < 0;
-        }
 
         boolean admitCall(ChannelHandlerContext context) {
             if (callCount++ == 0) {

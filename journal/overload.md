@@ -157,6 +157,23 @@ The first row's ramp was cold and ended early. In the others, capacity is the be
 - **The backlog was gone after the first second** in each log that I read. The later dips are single seconds, and occur before an overload too. I blamed the collector, whose log has one long
   pause, and then the compiler, whose lower priority did not remove them. The hypervisor took 9% as much time from that vCPU as it ran. The cause is not established.
 
+### What limits the goodput
+
+The same check on 0d62a62 and two variants, on five 8-vCPU machines whose hosts were busier. Each cell is one cluster: its capacity, then three overloads in percent of that.
+
+| Build | Machine 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| **0d62a62** | 4,809: 88, 109, 86 | 5,729: 68, 53, 52 | 5,802: 68, 83, 84 | 5,747: 51, 47, 44 | 4,460: 95, 79, 122 |
+| A pause of 800 ms, and no refusal before a first pass of 250 ms (8467642) | 6,616: 36, 79, 42 | 5,105: 81, 70, 90 | 5,966: 63, 93, 70 | 3,880: 70, 96, 77 | |
+| Admitted connections pause too (53073ec) | 3,380: 122, 156, 148 | 9,496: 21, 22, 33 | 3,516: 108, 130, 128 | 7,062: 82, 50, 81 | |
+
+**So 80% is met in 7 of 15 overloads.** No grant was missing in any. With 0d62a62 the first second after each overload served 95%, and four had a dip later than 2 s.
+A run that shared its vCPU with other work had 23% once. The commit after each variant removes it.
+
+In a profile at 18,000 offered and 6,400 served, a refusal took about 19 µs and a served call 120. Half of a refusal is reading it: TLS, HTTP/2 frames and HPACK. At that ratio, 2.5 times the capacity leaves
+71%, unless batching makes served calls cheaper. Writing their responses one by one was 24% of the core, which the second variant was meant to share. The share follows the measured capacity more than the build:
+the same machine gave 5,105 and 9,496 within ten minutes, so a run can offer far more than 2.5 times what its core then does. Leaving calls unread would cost nothing, but 15 s of them would take over 2 s to refuse afterwards.
+
 ## Twice the capacity on five machines
 
 Five four-core virtual machines ran `mail` on 100,000 groups at 60,000 a second, with 210,000 for 30 s. One run each.

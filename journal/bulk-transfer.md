@@ -58,13 +58,47 @@ the three data sets above, and from 137 to 214 on a 32-core machine. That gain i
 | Slow start, then 3% up; 0.75% of writes may be late; at least 16 MB/s. A host stole 35% of a core | 20 | 95.6% (86.2%) | 98.8% (95.6%) |
 | The same later, with the backup in two thirds of the measured time | 16 | 99.65% (98.6%) | |
 | 1.5% may be late; at least 32 MB/s | 25 | 99.2% (96.6%) | 99.96% (99.8%) |
-| The same with three open packs, not up to twenty (chosen) | 39, 69 | 99.5, 98.2% (98.1, 95.1%) | 99.9% (99.6%) |
+| The same with three open packs, not up to twenty | 39, 69 | 99.5, 98.2% (98.1, 95.1%) | 99.9% (99.6%) |
 
 A lower rate does not remove the cost. With copying at about one core in all, the nodes used three more cores than without a backup: the rest is mostly the
 before-images of live writes. Young collections also went from about 6 to 15 ms.
 
 Large commits have their own pause (workload-isolation.md). Allowing 5% of late writes instead of 2% gave 1.5 and 1.65 commits of 16 MiB a second, but 98.35 and 99.11%
 in budget, so 2% stays. That trial also checked every 100 ms instead of 300, which stays: `imports` ran 7.7 a second with 99.97% in budget. The combination was not measured.
+
+## Backups beside live traffic, again
+
+The target was 99% in budget, with writes within 3 points of no backup. Five other four-core machines had the same data, which `mail` grew to 8.7 GB.
+Shares come from the benchmark's timeline, over copying and releasing; "before" is the 10 to 25 s before the command. "Cold" is a node's first backup.
+Runs were not alternated. The hosts stole up to 30% of a core in the runs of the first variant and up to 70% later, so compare each run with its own "before".
+
+| Variant | `mail` a second | MB/s for each node | In budget (writes), % | Before |
+|---|---|---|---|---|
+| As above (0d62a62) | 20,000, cold | `--rate 1`, for 15 s | 97.4 (91.9) | 99.95 (99.7) |
+| | 20,000, resuming that | 31 | 98.9 (95.2) | The same |
+| | 20,000 | 32 | 99.4 (97.0) | 99.4 (99.0) |
+| | 60,000 | `--rate 1`, for 15 s | 98.7 (93.6) | 99.6 (97.4) |
+| | 60,000, resuming that | 21 | 97.4 (88.3) | The same |
+| At least 8 MB/s; 256 write-backs a batch before the listing, not 4,096 (ffac25e) | 20,000, cold | 25 | 96.1 (81.8) | 99.2 (95.5) |
+| | 20,000 | 28 | 99.2 (95.4) | 98.6 (96.1) |
+| Also 1% may be late, above a baseline that cannot rise during the backup | 20,000, cold | 14 | 97.8 (89.6) | 99.2 (95.5) |
+| Also starting at 8 MB/s; without the small batches (dd21a40) | 20,000, cold | 13 | 97.8 (89.5) | 99.0 (94.6) |
+| | 20,000 | 11 | 99.1 (95.3) | 99.8 (98.6) |
+| | 60,000 | 10 | 95.4 (75.5) | 97.9 (87.0) |
+| | 60,000, interrupted | `--rate 1`, for 40 s | (about 77) | (about 92) |
+| | None | 122, 136 | | |
+
+In four runs the traffic ended 8 to 22 s before the backup did. What delays the writes:
+
+- **Before-images, at any rate of copying.** At 60,000 a second the workers went from 22% of a core to between 29 and 37%, and `--rate 1` cost 4 and 15 points of the writes.
+  No pacer can remove that, and a slower backup prolongs it. The next design should end a group's before-images once it is copied, or read a store snapshot.
+- **Young collections.** At 32 MB/s they came every 3 to 5 s instead of every 20 to 30 s, and took 10 to 30 ms.
+- **The start and the release,** for a second or two each. I blamed the write-back of all changed headers. With small batches 22 and 26% of the writes of the worst second were late,
+  against 28 and 29%, so that guess was wrong. New TLS connections and 16 simultaneous listings remain untested causes.
+- **Compilation** in a node's first backup: up to 80% of a core. Starting at the minimum rate did not remove its worst second.
+
+The baseline of `LiveLatency` rises after 2 s of high pressure, so a backup sped up again while a fifth of the writes were late. Fixing the baseline did hold the rate down,
+but to a third, and no run shows that live traffic gained from it.
 
 ## Growing from five to six nodes a site
 

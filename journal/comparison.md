@@ -89,3 +89,11 @@ The driver gives every store the same rows, retries, cores and rule for choosing
 - Against Kopra: only it uses TLS, and its clients ignore homes.
 - 5% of Kopra's attempts and 2 to 4% of etcd's abort, because 8,000 clients share 100,000 mailboxes.
 - With 12,000 clients Kopra again had a p99 of 3.5 s and lower throughput, now without steal time. Not profiled.
+
+## Before and after the group store
+
+aca8886 gave 3,114 and 3,867 commits per core-second, where bc3dca0, on RocksDB and with a trained cache, had given 4,356 to 5,222 against etcd's 997 to 1,419. With five full copies, 8899ddb had given 2,468.
+**So this comparison got worse**, although the open-loop `mail-write` got better. The two were not alternated, and the later one lost two cores to its host.
+
+Its figure also fell during the run, from 4,799 in the first step, as the mailboxes grew. On four-core machines, site c wrote 3.4 times the payload under this load, and its checkpoints took 1.1 cores. I infer that
+folding incompressible 1 KB rows is the limit. The run was not profiled or repeated.

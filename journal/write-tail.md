@@ -60,6 +60,18 @@ The two-core loops also waited for a processor 29 to 43% of the time, and their 
 So the default is 6 ms divided by the processors, between 1 and 2 ms. An interval that follows the load was not built: a busy loop's iterations grow by themselves, and the same
 utilization wants 2 ms on a small machine and 1 ms on a large one.
 
+## The compiler at a first outage
+
+One run stalled 6.15 s at a cut, with the successor saturated for six seconds, and I suspected the new compiler default. Three alternating pairs on 0d62a62, at 60,000 a second on five four-core machines,
+with site c paused for 25 s. All verified, and no request failed.
+
+| Nodes | Longest stall, s | Writes in budget from 5 s after the cut |
+|---|---|---|
+| Every branch | 2.59, 2.94, 2.97 | 86, 54, 86% |
+| **Default** | 3.94, 3.07, 2.55 | 89, 89, 90% |
+
+Compiling every branch shortens the worst stall, and makes the rest of the outage worse. The default stays.
+
 ## Not kept
 
 | Option | Result |

@@ -98,7 +98,7 @@ In four runs the traffic ended 8 to 22 s before the backup did. What delays the 
 - **Compilation** in a node's first backup: up to 80% of a core. Starting at the minimum rate did not remove its worst second.
 
 The baseline of `LiveLatency` rises after 2 s of high pressure, so a backup sped up again while a fifth of the writes were late. Fixing the baseline did hold the rate down,
-but to a third, and no run shows that live traffic gained from it.
+but to a third, and no run shows that live traffic gained from it. So dd21a40 is reverted, and the first variant stays.
 
 ## Growing from five to six nodes a site
 

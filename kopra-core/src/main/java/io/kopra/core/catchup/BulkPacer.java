@@ -12,11 +12,8 @@ import java.util.function.DoubleSupplier;
  * live traffic keeps its latency, and falls otherwise (journal/bulk-transfer.md). Sizes are before compression.
  */
 public final class BulkPacer {
-    /** Shard copies and snapshots get this rate however slow live traffic is, because they restore redundancy. */
+    /** Transfers get this rate however slow live traffic is, so that a rebuild ends. */
     static final double MIN_BYTES_PER_SECOND = 32e6;
-
-    /** The minimum while only a backup runs. It copies 700 GB a day. */
-    static final double MIN_BACKUP_BYTES_PER_SECOND = 8e6;
 
     static final double INITIAL_BYTES_PER_SECOND = 64e6;
 
@@ -29,18 +26,10 @@ public final class BulkPacer {
     private static final double STEADY_INCREASE = 0.03;
     private static final double MIN_FACTOR = 0.85;
 
-    /** A rebuild lasts for hours, so it may delay this many times fewer writes than a catch-up. */
+    /** A backup or a rebuild lasts for hours, so it may delay this many times fewer writes than a catch-up. */
     private static final double PRESSURE_WEIGHT = 2;
 
-    /** A backup may add this much to the fraction of late writes. */
-    private static final double MAX_BACKUP_LATE_FRACTION = 0.01;
-
-    /** Above this, a backup starts at its minimum rate, because its code may have yet to be compiled. */
-    private static final double NEGLIGIBLE_LATE_FRACTION = 1e-4;
-
-    private static final int MEAN_WINDOW_TICKS = 50;
-
-    private record Request(long byteCount, boolean isReplicaTransfer, Runnable onGranted) {}
+    private record Request(long byteCount, Runnable onGranted) {}
 
     private final Timers timers;
     private final Clock clock;
@@ -52,15 +41,10 @@ public final class BulkPacer {
     private long creditNanos;
     private boolean isScheduled;
     private boolean isInSlowStart = true;
-    private int idleTickCount = MAX_IDLE_TICKS;
-    private double meanLateFraction;
-
-    /** Unlike the baseline of {@link LiveLatency}, it cannot rise during a backup, so it has none of the backup's delays. */
-    private double baselineLateFraction;
+    private int idleTickCount;
 
     // Of the current tick.
     private boolean hasReachedLimit;
-    private boolean hasReplicaTransfer;
     private long grantedBytes;
 
     /** Nothing is granted while {@code isStoreBehind}. */
@@ -74,21 +58,7 @@ public final class BulkPacer {
 
     /** Runs {@code onGranted} when a transfer may go on after {@code byteCount} bytes, possibly before returning. */
     public void acquireBytes(long byteCount, Runnable onGranted) {
-        hasReplicaTransfer = true;
-        bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond);
-        addRequest(new Request(byteCount, true, onGranted));
-    }
-
-    /** Like {@link #acquireBytes}, but the rate may fall to {@link #MIN_BACKUP_BYTES_PER_SECOND}. */
-    public void acquireBackupBytes(long byteCount, Runnable onGranted) {
-        if (idleTickCount >= MAX_IDLE_TICKS && !hasReplicaTransfer && meanLateFraction > NEGLIGIBLE_LATE_FRACTION) {
-            bytesPerSecond = MIN_BACKUP_BYTES_PER_SECOND;
-        }
-        addRequest(new Request(byteCount, false, onGranted));
-    }
-
-    private void addRequest(Request request) {
-        requests.add(request);
+        requests.add(new Request(byteCount, onGranted));
         if (!isScheduled) {
             grantRequests();
         }
@@ -113,11 +83,8 @@ public final class BulkPacer {
         }
     }
 
-    /** Called once per tick, with {@link LiveLatency#pollPressure} and {@link LiveLatency#getLateFraction}. */
-    public void updateRate(DoubleSupplier pressure, double lateFraction) {
-        meanLateFraction += (lateFraction - meanLateFraction) / MEAN_WINDOW_TICKS;
-        baselineLateFraction =
-                idleTickCount >= MAX_IDLE_TICKS ? meanLateFraction : Math.min(baselineLateFraction, meanLateFraction);
+    /** Called once per tick, with {@link LiveLatency#pollPressure}. */
+    public void updateRate(DoubleSupplier pressure) {
         if (grantedBytes == 0 && !hasReachedLimit) {
             if (++idleTickCount == MAX_IDLE_TICKS) {
                 bytesPerSecond = INITIAL_BYTES_PER_SECOND;
@@ -125,18 +92,14 @@ public final class BulkPacer {
             }
             return;
         }
-        double headroom = hasReplicaTransfer
-                ? 1 - PRESSURE_WEIGHT * pressure.getAsDouble()
-                : 1 - Math.max(0, lateFraction - baselineLateFraction) / MAX_BACKUP_LATE_FRACTION;
+        double headroom = 1 - PRESSURE_WEIGHT * pressure.getAsDouble();
         isInSlowStart &= headroom > 0;
         double factor = 1 + headroom * (isInSlowStart ? SLOW_START_INCREASE : STEADY_INCREASE);
         if (hasReachedLimit || factor < 1) {
-            double minRate = hasReplicaTransfer ? MIN_BYTES_PER_SECOND : MIN_BACKUP_BYTES_PER_SECOND;
-            bytesPerSecond = Math.max(minRate, bytesPerSecond * Math.max(MIN_FACTOR, factor));
+            bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * Math.max(MIN_FACTOR, factor));
         }
         idleTickCount = 0;
         hasReachedLimit = false;
-        hasReplicaTransfer = requests.stream().anyMatch(Request::isReplicaTransfer);
         grantedBytes = 0;
     }
 

@@ -34,12 +34,9 @@ public final class LiveLatency {
     private final long windowNanos;
     private final Map<Integer, Leader> leadersByMemberId = new HashMap<>();
     private double pressure;
-    private double lateFraction;
     private int highTickCount;
 
     // Of the current tick.
-    private long timedCount;
-    private double lateCount;
     private double excessCount;
     private double maxExcessCount;
     private boolean hasBackgroundWork;
@@ -55,11 +52,6 @@ public final class LiveLatency {
     public double pollPressure() {
         hasBackgroundWork = true;
         return Math.max(0, pressure);
-    }
-
-    /** Returns the fraction of late writes in the last few ticks, with no baseline subtracted. */
-    public double getLateFraction() {
-        return lateFraction;
     }
 
     /** Samples this node's totals and those of each peer's last heartbeat. Called once per tick. */
@@ -92,8 +84,6 @@ public final class LiveLatency {
             double noiseFraction = leader.baselineFraction * leader.baselineFraction / 2;
             maxExcessCount += addedCount * (MAX_EXCESS_LATE_FRACTION + noiseFraction);
             excessCount += addedCount * (fraction - leader.baselineFraction);
-            timedCount += addedCount;
-            lateCount += addedCount * fraction;
             leader.sampleNanos = nowNanos;
         }
         leader.timedCount = totalTimedCount;
@@ -104,9 +94,6 @@ public final class LiveLatency {
         // One pause of the garbage collector makes a tick's sample very high, so it counts for a third.
         pressure += (excessCount / Math.max(1, maxExcessCount) - pressure) / 3;
         highTickCount = pressure > HIGH_PRESSURE ? highTickCount + 1 : 0;
-        lateFraction += (lateCount / Math.max(1, timedCount) - lateFraction) / 3;
-        timedCount = 0;
-        lateCount = 0;
         maxExcessCount = 0;
         excessCount = 0;
         hasBackgroundWork = false;

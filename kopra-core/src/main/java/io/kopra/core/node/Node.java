@@ -324,12 +324,12 @@ public final class Node implements CallHandler {
         }
     }
 
-    /** Runs {@code onGranted} when live traffic leaves capacity for {@code byteCount} bytes of a backup. */
+    /** Runs {@code onGranted} when live traffic leaves capacity for {@code byteCount} bytes of a backup or restore. */
     public void acquireBulkBytes(long byteCount, Runnable onGranted) {
         if (running == null) {
             onGranted.run();
         } else {
-            running.getRoles().bulkPacer.acquireBackupBytes(byteCount, onGranted);
+            running.getRoles().bulkPacer.acquireBytes(byteCount, onGranted);
         }
     }
 

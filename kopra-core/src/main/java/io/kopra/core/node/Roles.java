@@ -444,7 +444,7 @@ final class Roles {
         }
         forwarder.expireForwards();
         calls.expireCalls();
-        bulkPacer.updateRate(liveLatency::pollPressure, liveLatency.getLateFraction());
+        bulkPacer.updateRate(liveLatency::pollPressure);
         elections.retryElections();
         replicator.retryReplications();
         batchFollower.expireBatches();

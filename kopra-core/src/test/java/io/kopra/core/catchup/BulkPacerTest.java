@@ -7,8 +7,6 @@ import io.kopra.core.environment.ThreadClock;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.Timers;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,22 +18,16 @@ class BulkPacerTest implements Clock {
     private final Timers timers = new Timers(this);
     private long nowMillis;
     private boolean isStoreBehind;
-    private boolean isBackup;
     private long grantedBytes;
     private final BulkPacer pacer =
             new BulkPacer(timers, this, Intervals.fromTiming(NodeSettings.Timing.DEFAULT), () -> isStoreBehind);
 
     @BeforeEach
     void requestChunk() {
-        Runnable onGranted = () -> {
+        pacer.acquireBytes(CHUNK_BYTES, () -> {
             grantedBytes += CHUNK_BYTES;
             requestChunk();
-        };
-        if (isBackup) {
-            pacer.acquireBackupBytes(CHUNK_BYTES, onGranted);
-        } else {
-            pacer.acquireBytes(CHUNK_BYTES, onGranted);
-        }
+        });
     }
 
     @Test
@@ -50,43 +42,6 @@ class BulkPacerTest implements Clock {
     void keepsTheMinimumRateUnderAnyPressure() {
         measureRate(_ -> 100);
 
-        assertThat(measureRate(_ -> 100) / BulkPacer.MIN_BYTES_PER_SECOND).isBetween(0.98, 1.02);
-    }
-
-    @Test
-    void speedsUpABackupWhenWritesAreNoLongerLate() {
-        isBackup = true;
-        measureRate(_ -> 100);
-        measureRate(_ -> 0);
-
-        assertThat(measureRate(_ -> 0)).isGreaterThan(2 * BulkPacer.MIN_BACKUP_BYTES_PER_SECOND);
-    }
-
-    @Test
-    void startsABackupAtItsMinimumRateIfWritesAreLate() {
-        BulkPacer unusedPacer =
-                new BulkPacer(timers, this, Intervals.fromTiming(NodeSettings.Timing.DEFAULT), () -> false);
-        unusedPacer.updateRate(() -> 0, 0.02);
-        List<Long> grantMillis = new ArrayList<>();
-
-        unusedPacer.acquireBackupBytes((long) BulkPacer.MIN_BACKUP_BYTES_PER_SECOND, () -> {});
-        unusedPacer.acquireBackupBytes(1, () -> grantMillis.add(nowMillis));
-        while (grantMillis.isEmpty()) {
-            nowMillis++;
-            timers.fireDueTimers();
-        }
-
-        assertThat(grantMillis.getFirst()).isBetween(1_000L, 1_010L);
-    }
-
-    @Test
-    void slowsABackupMoreThanTheShardCopyThatFollowsIt() {
-        isBackup = true;
-        measureRate(_ -> 100);
-        assertThat(measureRate(_ -> 100) / BulkPacer.MIN_BACKUP_BYTES_PER_SECOND)
-                .isBetween(0.98, 1.02);
-
-        isBackup = false;
         assertThat(measureRate(_ -> 100) / BulkPacer.MIN_BYTES_PER_SECOND).isBetween(0.98, 1.02);
     }
 
@@ -108,9 +63,7 @@ class BulkPacerTest implements Clock {
                 nowMillis++;
                 timers.fireDueTimers();
             }
-            double pressure = pressureByRate.applyAsDouble(5.0 * (grantedBytes - tickStartBytes));
-            // LiveLatency reports no pressure once its baseline has risen to a lasting delay.
-            pacer.updateRate(() -> isBackup ? 0 : pressure, Math.min(1, 0.03 * pressure));
+            pacer.updateRate(() -> pressureByRate.applyAsDouble(5.0 * (grantedBytes - tickStartBytes)));
         }
         return (grantedBytes - startBytes) / 5.0;
     }

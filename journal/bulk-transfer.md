@@ -58,7 +58,7 @@ the three data sets above, and from 137 to 214 on a 32-core machine. That gain i
 | Slow start, then 3% up; 0.75% of writes may be late; at least 16 MB/s. A host stole 35% of a core | 20 | 95.6% (86.2%) | 98.8% (95.6%) |
 | The same later, with the backup in two thirds of the measured time | 16 | 99.65% (98.6%) | |
 | 1.5% may be late; at least 32 MB/s | 25 | 99.2% (96.6%) | 99.96% (99.8%) |
-| The same with three open packs, not up to twenty | 39, 69 | 99.5, 98.2% (98.1, 95.1%) | 99.9% (99.6%) |
+| The same with three open packs, not up to twenty (chosen) | 39, 69 | 99.5, 98.2% (98.1, 95.1%) | 99.9% (99.6%) |
 
 A lower rate does not remove the cost. With copying at about one core in all, the nodes used three more cores than without a backup: the rest is mostly the
 before-images of live writes. Young collections also went from about 6 to 15 ms.
@@ -85,12 +85,13 @@ Runs were not alternated. The hosts stole up to 30% of a core in the runs of the
 | Also starting at 8 MB/s; without the small batches (dd21a40) | 20,000, cold | 13 | 97.8 (89.5) | 99.0 (94.6) |
 | | 20,000 | 11 | 99.1 (95.3) | 99.8 (98.6) |
 | | 60,000 | 10 | 95.4 (75.5) | 97.9 (87.0) |
-| | 60,000, interrupted | `--rate 1`, for 40 s | (about 77) | (about 92) |
+| | 60,000 | `--rate 1`, for 45 s | 95.2 (78.3) | 98.7 (91.9) |
+| | 60,000, resuming that | 17 | 95.8 (79.2) | The same |
 | | None | 122, 136 | | |
 
-In four runs the traffic ended 8 to 22 s before the backup did. What delays the writes:
+In five runs the traffic ended 8 to 26 s before the backup did. What delays the writes:
 
-- **Before-images, at any rate of copying.** At 60,000 a second the workers went from 22% of a core to between 29 and 37%, and `--rate 1` cost 4 and 15 points of the writes.
+- **Before-images, at any rate of copying.** At 60,000 a second the workers went from 22% of a core to between 29 and 37%, and `--rate 1` cost 4 and 14 points of the writes.
   No pacer can remove that, and a slower backup prolongs it. The next design should end a group's before-images once it is copied, or read a store snapshot.
 - **Young collections.** At 32 MB/s they came every 3 to 5 s instead of every 20 to 30 s, and took 10 to 30 ms.
 - **The start and the release,** for a second or two each. I blamed the write-back of all changed headers. With small batches 22 and 26% of the writes of the worst second were late,

@@ -235,8 +235,47 @@ iterations, though its counters of marks were not kept.
 My wrong guess was that [shedding](slow-machines.md) caused it, since the one build without it had recovered. That build had a lower rate. 2865274 sheds nothing while
 the cluster's rate is a quarter above normal. It helped in neither run at 32,000, and a later commit removed it.
 
-Two remedies are untried: shrink the write window for a full site's delay too, but only to the size at which that site last kept up; or put a
+Two remedies were untried at that point, and [the next section](#the-store-stalls-first) revises this diagnosis: shrink the write window for a full site's delay too, but only to the size at which that site last kept up; or put a
 voter that is a second behind on standby, so that it gets the cheaper stream.
 
 With a surge of 30 s to 63,000 a second on 100,000 groups, commits fell from 50,000 a second to about 28,000. Queueing widened the time between a
 read and its commit, which caused a million stale refusals. The generator was probably saturated too, as a node that refused nothing had latencies of 10 s.
+
+## The store stalls first
+
+The same test was repeated with counters every 3 s, and with the control that it had lacked: no surge. Each row is one run of 0d62a62, or of a
+prototype on 678c81d. Times count from the end of a 30 s warm-up, and a surge to 70,000 a second lasts from 6 to 11 s. Site c is a full site of every group.
+
+| Change | Machines | Rate; surge | Result |
+|---|---|---|---|
+| None | A | 22,000; yes | 90% in budget 6 s after the surge, against 99% before. No failure, and no sample of `store_write_stalled` at c |
+| None | A | 32,000; **no** | c's store was stalled from 25 to 49 s, with up to 1,083 unwritten batches. It then caught up |
+| None | B | 32,000; **no** | c's store was stalled from about 10 s on. **Under 6% in budget from 31 s to the end** |
+| None | A | 32,000; yes | c's store stalled at 16 s, b took c's shards at 19 s, and c marked groups in numbers only from 31 s. Its loop used 53% of a core in between |
+| None | B | 32,000; yes | c's store stalled, and c marked 80,000 groups. No recovery; 101,000 failures |
+| 1. No shedding if both loops use 60% and their request rates are similar | A | 32,000; yes | b fell seconds behind in the surge, and a took its shards. Recovered 42 s after the surge |
+| 2. Also, leaders limit a surge while a voter is 50 ms late, to at least 1.1 times the earlier rate | A | 32,000; yes | The queues drained 8 s after the surge, and c marked nothing, but 129,000 failed. At 28 s c's store fell 1,114 batches behind, and the overload returned |
+| 3. The same at 150 ms, and down to half of the earlier rate while a store's backlog exceeds 40% of its bound | A | 32,000; yes | c marked 16 groups, but e fell behind. 189,000 failures, at all sites; no stable recovery |
+| The same | B | 32,000; yes | c marked none. 231,000 failures, at all sites. At 41 s c shed its shards, which overloaded b |
+
+**So 32,000 a second is not 65% of these machines' capacity. It is at or above what c's checkpoints sustain,** and a surge only brings the stall
+forward. The 50,000 of a short surge are absorbed by the memtables. Checkpoints also grow as the groups do: at a constant rate, c's page files grew
+by 40 MB a second at first, and by 70 later.
+
+The order is: the store stalls, and unwritten batches fill the heap, which takes young pauses from 20 ms to between 100 and 1,000. At `maxBufferedBytes` the
+voter drops accepts and stops renewing its leases. Marks and fetches follow, and add to its load. A voter whose loop falls behind in the surge, as b did, is a second way in.
+
+A stalled checkpoint has eight threads, and used less than one core. In a wall-clock profile its helpers waited for the monitor of `SegmentWriter` for 46% of
+their time, and for that of `BlockCache` for 28%. The holders write to new pages of the page cache or of the block cache. In a CPU profile, 37% of the
+checkpoint was the kernel zeroing those pages, four fifths of it for the file writes. That is about 300 MB a second, which suggests that the hypervisor
+backs memory on first use. This was not verified, so other hardware may stall later.
+
+**No prototype was kept.** Pushing back kept c's log complete, but spread one node's shortage to every site's clients, and on B more than doubled
+the failures. A slow machine was not tested with them. My wrong guess was to treat this as a problem of admission after the first control had shown the stall.
+
+Untried, in the order that I would try them:
+
+- Write a full segment buffer outside the monitor, and copy into the block cache outside its monitor. Or write segments with direct I/O, which needs a
+  second channel, because reads of pages are not aligned.
+- Put a voter that drops accepts on standby until its store has caught up, so that it gets the stream instead of single fetches.
+- Prototype 1 alone, at a rate that the store sustains. Shedding overloaded the successor in two runs, one of them despite that rule.

@@ -25,6 +25,7 @@ public final class FailureDetector {
     private final Messenger messenger;
     private final HeartbeatSchedule schedule = new HeartbeatSchedule();
     private final BooleanSupplier isWalStalled;
+    private final BooleanSupplier isStoreLagging;
     private final int incarnation;
     private final Standby standby;
     private List<VoterSet> voterSets = List.of();
@@ -39,11 +40,13 @@ public final class FailureDetector {
             Topology topology,
             Messenger messenger,
             BooleanSupplier isWalStalled,
+            BooleanSupplier isStoreLagging,
             int incarnation) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;
         this.isWalStalled = isWalStalled;
+        this.isStoreLagging = isStoreLagging;
         this.incarnation = incarnation;
         lastCheckNanos = runtime.getNowNanos();
         healthySinceNanos = lastCheckNanos;
@@ -106,6 +109,7 @@ public final class FailureDetector {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)
+                .setIsStoreLagging(isStoreLagging.getAsBoolean())
                 .setStandbyShardCount(standby.getShardCount())
                 .addAllProcedureNames(topology.getProcedureNames())
                 .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())

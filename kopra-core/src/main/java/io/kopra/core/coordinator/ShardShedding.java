@@ -25,6 +25,10 @@ public final class ShardShedding {
     private static final int STEP_REQUESTS_PER_SECOND = 400;
 
     private static final int SATURATED_CPU_PERCENT = 80;
+
+    /** An event loop above this saturates when it also leads the groups of a node with a similar request rate. */
+    private static final int BUSY_CPU_PERCENT = 60;
+
     private static final int RATE_SMOOTHING_TICKS = 50;
 
     /** A node has recovered while few of this many ticks are late. */
@@ -246,11 +250,12 @@ public final class ShardShedding {
                                 && (phase == Phase.RESUMING || hasCapacity(successor, own)));
     }
 
-    /** A saturated node that serves more than its successor is overloaded, and would overload the successor too. */
+    /** A node that serves about as much as its successor would overload it, if it is saturated or both are busy. */
     private static boolean hasCapacity(LoadReport successor, LoadReport own) {
+        boolean isLoadHigh = own.getLoopCpuPercent() >= SATURATED_CPU_PERCENT
+                || Math.min(own.getLoopCpuPercent(), successor.getLoopCpuPercent()) >= BUSY_CPU_PERCENT;
         return successor.getLoopCpuPercent() < SATURATED_CPU_PERCENT
-                && (own.getLoopCpuPercent() < SATURATED_CPU_PERCENT
-                        || own.getRequestsPerSecond() < successor.getRequestsPerSecond() * 3L / 4);
+                && (!isLoadHigh || own.getRequestsPerSecond() < successor.getRequestsPerSecond() * 3L / 4);
     }
 
     private void startShedding() {

@@ -7,13 +7,20 @@ final class VoteDelays {
 
     private long meanNanos;
     private long deviationNanos;
+    private long lastVoteNanos;
 
     /** Until when leaders do not rely on the peer. */
     long lateUntilNanos;
 
-    void recordDelay(long delayNanos) {
+    void recordDelay(long delayNanos, long nowNanos) {
+        lastVoteNanos = nowNanos;
         deviationNanos += (Math.abs(delayNanos - meanNanos) - deviationNanos) / SMOOTHING_SAMPLES;
         meanNanos += (delayNanos - meanNanos) / SMOOTHING_SAMPLES;
+    }
+
+    /** Returns the mean delay, or 0 if the last vote preceded {@code sinceNanos}. */
+    long getRecentMeanNanos(long sinceNanos) {
+        return lastVoteNanos < sinceNanos ? 0 : meanNanos;
     }
 
     /** Returns a delay that few votes exceed. */

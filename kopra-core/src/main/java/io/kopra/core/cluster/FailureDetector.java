@@ -25,7 +25,6 @@ public final class FailureDetector {
     private final Messenger messenger;
     private final HeartbeatSchedule schedule = new HeartbeatSchedule();
     private final BooleanSupplier isWalStalled;
-    private final BooleanSupplier isStoreLagging;
     private final int incarnation;
     private final Standby standby;
     private List<VoterSet> voterSets = List.of();
@@ -40,13 +39,11 @@ public final class FailureDetector {
             Topology topology,
             Messenger messenger,
             BooleanSupplier isWalStalled,
-            BooleanSupplier isStoreLagging,
             int incarnation) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;
         this.isWalStalled = isWalStalled;
-        this.isStoreLagging = isStoreLagging;
         this.incarnation = incarnation;
         lastCheckNanos = runtime.getNowNanos();
         healthySinceNanos = lastCheckNanos;
@@ -109,7 +106,6 @@ public final class FailureDetector {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)
-                .setIsStoreLagging(isStoreLagging.getAsBoolean())
                 .setStandbyShardCount(standby.getShardCount())
                 .addAllProcedureNames(topology.getProcedureNames())
                 .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())

@@ -25,10 +25,6 @@ public final class ShardShedding {
     private static final int STEP_REQUESTS_PER_SECOND = 400;
 
     private static final int SATURATED_CPU_PERCENT = 80;
-
-    /** An event loop above this saturates when it also leads the groups of a node with a similar request rate. */
-    private static final int BUSY_CPU_PERCENT = 60;
-
     private static final int RATE_SMOOTHING_TICKS = 50;
 
     /** A node has recovered while few of this many ticks are late. */
@@ -250,12 +246,11 @@ public final class ShardShedding {
                                 && (phase == Phase.RESUMING || hasCapacity(successor, own)));
     }
 
-    /** A node that serves about as much as its successor would overload it, if it is saturated or both are busy. */
+    /** A saturated node that serves more than its successor is overloaded, and would overload the successor too. */
     private static boolean hasCapacity(LoadReport successor, LoadReport own) {
-        boolean isLoadHigh = own.getLoopCpuPercent() >= SATURATED_CPU_PERCENT
-                || Math.min(own.getLoopCpuPercent(), successor.getLoopCpuPercent()) >= BUSY_CPU_PERCENT;
         return successor.getLoopCpuPercent() < SATURATED_CPU_PERCENT
-                && (!isLoadHigh || own.getRequestsPerSecond() < successor.getRequestsPerSecond() * 3L / 4);
+                && (own.getLoopCpuPercent() < SATURATED_CPU_PERCENT
+                        || own.getRequestsPerSecond() < successor.getRequestsPerSecond() * 3L / 4);
     }
 
     private void startShedding() {

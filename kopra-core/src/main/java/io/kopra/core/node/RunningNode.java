@@ -86,12 +86,7 @@ final class RunningNode implements Membership.Host {
         int incarnation = nodeRecord.getIncarnation();
         messenger = new Messenger(runtime, topology, this::createFrame, batches::getSyncedVoteSequence);
         detector = new FailureDetector(
-                runtime,
-                topology,
-                messenger,
-                () -> batches.isStalled() || !topology.isDiskVerified(),
-                batches::isStoreLagging,
-                incarnation);
+                runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
         replicas = new ReplicaCache(runtime, topology, batches, recovered);
         ShardTerms terms = new ShardTerms(topology, batches, recovered.terms());
         ReplicaLog replicaLog = new ReplicaLog(runtime, topology, batches, replicas, recovered);

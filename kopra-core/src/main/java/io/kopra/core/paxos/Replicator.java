@@ -141,16 +141,6 @@ public final class Replicator {
         return window;
     }
 
-    /** See {@link WitnessSkipping#hasLateVoter}. */
-    public boolean hasLateVoter() {
-        return skipping.hasLateVoter();
-    }
-
-    /** Returns whether the store of this node or of a live peer is {@linkplain BatchWriter#isStoreLagging lagging}. */
-    public boolean hasLaggingStore() {
-        return batches.isStoreLagging() || skipping.hasLaggingStore();
-    }
-
     /** Starts to lead in the promised ballot, by proposing {@code adoptedTail} after the commit position. */
     void startLeading(Replica replica, VoterSet voters, List<Entry> adoptedTail, boolean expectsWrite) {
         long firstPosition = replica.getCommitPosition() + 1;

@@ -7,20 +7,13 @@ final class VoteDelays {
 
     private long meanNanos;
     private long deviationNanos;
-    private long lastVoteNanos;
 
     /** Until when leaders do not rely on the peer. */
     long lateUntilNanos;
 
-    void recordDelay(long delayNanos, long nowNanos) {
-        lastVoteNanos = nowNanos;
+    void recordDelay(long delayNanos) {
         deviationNanos += (Math.abs(delayNanos - meanNanos) - deviationNanos) / SMOOTHING_SAMPLES;
         meanNanos += (delayNanos - meanNanos) / SMOOTHING_SAMPLES;
-    }
-
-    /** Returns the mean delay, or 0 if the last vote preceded {@code sinceNanos}. */
-    long getRecentMeanNanos(long sinceNanos) {
-        return lastVoteNanos < sinceNanos ? 0 : meanNanos;
     }
 
     /** Returns a delay that few votes exceed. */

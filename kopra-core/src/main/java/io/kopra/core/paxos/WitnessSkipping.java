@@ -77,7 +77,7 @@ final class WitnessSkipping {
             VoteDelays delays = SiteSets.contains(sites, site) ? delaysByPeer.get(voters.findPeer(site)) : null;
             usualNanos = delays == null ? usualNanos : Math.min(usualNanos, delays.estimateHighDelayNanos());
         }
-        return Math.max(getMinMarginNanos(), usualNanos == Long.MAX_VALUE ? 0 : usualNanos);
+        return Math.max(runtime.intervals().getTickNanos() / 4, usualNanos == Long.MAX_VALUE ? 0 : usualNanos);
     }
 
     /** Also keeps a late site late while its votes would still cause a hedge, so that no write has to find that out. */
@@ -92,25 +92,7 @@ final class WitnessSkipping {
                 && excessNanos > computeMarginNanos(voters, voters.getLiveSites())) {
             markLate(voters, SiteSets.of(site));
         }
-        delays.recordDelay(excessNanos, runtime.getNowNanos());
-    }
-
-    /** Returns whether the mean delay of a connected peer's votes exceeds the minimum margin of a hedge. */
-    boolean hasLateVoter() {
-        long sinceNanos = runtime.getNowNanos() - runtime.intervals().leaseNanos();
-        return delaysByPeer.entrySet().stream()
-                .anyMatch(entry -> !entry.getKey().isDisconnected()
-                        && entry.getValue().getRecentMeanNanos(sinceNanos)
-                                > runtime.intervals().getTickNanos() * 3 / 4);
-    }
-
-    boolean hasLaggingStore() {
-        return topology.getPeers().stream()
-                .anyMatch(peer -> !peer.isSuspected() && peer.getLastHeartbeat().getIsStoreLagging());
-    }
-
-    private long getMinMarginNanos() {
-        return runtime.intervals().getTickNanos() / 4;
+        delays.recordDelay(excessNanos);
     }
 
     /** Notes that {@code sites} have caused a hedge, so that the next entries do not wait for them. */

@@ -142,11 +142,6 @@ public final class BatchWriter {
         return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes();
     }
 
-    /** Returns whether leaders should lower their write rate, before the storage {@link #isBacklogged}. */
-    public boolean isStoreLagging() {
-        return unwrittenBytes > runtime.settings().capacity().maxBufferedBytes() * 2 / 5;
-    }
-
     /** Returns whether bulk transfers must wait, so that the bytes in flight never make the storage {@link #isBacklogged}. */
     public boolean isBehind() {
         return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes() / 4;

@@ -69,7 +69,6 @@ public final class WritePipeline {
     private final OutboxDispatcher outboxes;
     private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
     private final LargeWrites largeWrites;
-    private final SurgeLimiter surgeLimiter;
     private final CrashSuspicion crashSuspicion;
     private final LoadSampler conflictSampler = new LoadSampler();
 
@@ -101,7 +100,6 @@ public final class WritePipeline {
                 runtime.timers(),
                 runtime.events(),
                 runtime.environment().clock());
-        surgeLimiter = new SurgeLimiter(runtime.intervals(), runtime.getNowNanos());
         crashSuspicion = new CrashSuspicion(topology, runtime.environment().clock(), localVoter.incarnation() > 1);
     }
 
@@ -109,7 +107,7 @@ public final class WritePipeline {
     public void submitWrite(Replica replica, PendingCall call) {
         WriteQueue queue = queues.findState(replica);
         if (queue == null) {
-            if (replicator.getWriteWindow().isFull(queues.getGroupCount()) || !tryAdmitWrite(replica)) {
+            if (replicator.getWriteWindow().isFull(queues.getGroupCount())) {
                 runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
                 call.refuseForNodeOverload("The voters cannot keep up with this leader's writes");
                 return;
@@ -131,13 +129,6 @@ public final class WritePipeline {
         }
         elections.startElection(replica, true);
         advanceWrites(replica);
-    }
-
-    /** Limits only existing groups whose home is this site, because a takeover adds no writes to the cluster. */
-    private boolean tryAdmitWrite(Replica replica) {
-        return replica.getCommitPosition() == 0
-                || replica.getPlacement().getHomeSite() != localVoter.getSite()
-                || surgeLimiter.tryAdmitWrite(runtime.getNowNanos());
     }
 
     /** Returns the sampler of the commits that are refused as stale. */
@@ -442,7 +433,6 @@ public final class WritePipeline {
         crashSuspicion.observePeers();
         largeWrites.updateWriteRate();
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
-        surgeLimiter.finishTick(runtime.getNowNanos(), replicator.hasLateVoter(), replicator.hasLaggingStore());
         queues.visitStates((replica, queue) -> {
             EvaluationJob job = queue.job;
             if (job != null && !job.isFinished && queue.ballot != null && isLeadingIn(replica, queue.ballot)) {

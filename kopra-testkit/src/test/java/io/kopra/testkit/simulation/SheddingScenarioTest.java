@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which the home is slow or has restarted, while its groups are in use. */
@@ -106,21 +105,6 @@ class SheddingScenarioTest {
         }
 
         assertThat(listSheddingCounts()).containsOnly(0L);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"70, 70, 0", "70, 40, 1", "25, 70, 1"})
-    void slowNodeShedsUnlessItAndItsSuccessorAreBothBusy(
-            int ownCpuPercent, int successorCpuPercent, long expectedSheddingCount) {
-        long stepNanos = SECOND_NANOS / 10;
-        for (int step = 0; step < 80; step++) {
-            delayRequests(A);
-            script.getHardware(A).clock.addCpuTime(stepNanos * ownCpuPercent / 100);
-            script.getHardware(SUCCESSOR).clock.addCpuTime(stepNanos * successorCpuPercent / 100);
-            script.runFor(stepNanos);
-        }
-
-        assertThat(script.getCounter(A, "sheddings")).isEqualTo(expectedSheddingCount);
     }
 
     @Test

@@ -51,36 +51,11 @@ class SlowVoterScenarioTest {
                 .hasSize(2 * groupIds.size());
     }
 
-    @Test
-    void leaderRefusesWritesForALateVoterOnlyDuringASurge() {
-        List<String> busyGroupIds = ScriptedCluster.listGroupIds(520);
-        script.createGroups(busyGroupIds);
-        for (int round = 0; round < 45; round++) {
-            writeGroups(busyGroupIds, LEASE_NANOS / 5);
-        }
-
-        Runnable restoreSpeed = script.getHardware(C).slowSync.addDelay(LEASE_NANOS / 10);
-        for (int round = 0; round < 4; round++) {
-            writeGroups(busyGroupIds, LEASE_NANOS / 5);
-        }
-        assertThat(script.getCounter(A, "overload_refusals")).isZero();
-
-        for (int round = 0; round < 5; round++) {
-            writeGroups(busyGroupIds, LEASE_NANOS / 10);
-        }
-        assertThat(script.getCounter(A, "overload_refusals")).isBetween(1L, 5L * busyGroupIds.size() / 2);
-        restoreSpeed.run();
-    }
-
     /** Takes one lease duration. */
     private void writeEachGroup() {
-        writeGroups(groupIds, LEASE_NANOS);
-    }
-
-    private void writeGroups(List<String> targetGroupIds, long durationNanos) {
-        for (String groupId : targetGroupIds) {
+        for (String groupId : groupIds) {
             script.submit(A, script.createWrite(groupId));
-            script.runFor(durationNanos / targetGroupIds.size());
+            script.runFor(LEASE_NANOS / groupIds.size());
         }
     }
 }

@@ -35,7 +35,6 @@ public final class SimulatedClock implements Clock {
     private long anchorMonotonicNanos = 1;
     private double rate = 1;
     private long wallOffsetMillis;
-    private long cpuNanos;
 
     SimulatedClock(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -57,7 +56,7 @@ public final class SimulatedClock implements Clock {
         return new ThreadClock() {
             @Override
             public long getCpuNanos() {
-                return cpuNanos;
+                return 0;
             }
 
             @Override
@@ -65,11 +64,6 @@ public final class SimulatedClock implements Clock {
                 return false;
             }
         };
-    }
-
-    /** Advances the CPU time of every thread, which is otherwise constant. */
-    public void addCpuTime(long deltaNanos) {
-        cpuNanos += deltaNanos;
     }
 
     /** Sets the monotonic nanoseconds that pass in one true nanosecond. */

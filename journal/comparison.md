@@ -96,4 +96,4 @@ aca8886 gave 3,114 and 3,867 commits per core-second, where bc3dca0, on RocksDB 
 **So this comparison got worse**, although the open-loop `mail-write` got better. The two were not alternated, and the later one lost two cores to its host.
 
 Its figure also fell during the run, from 4,799 in the first step, as the mailboxes grew. On four-core machines, site c wrote 3.4 times the payload under this load, and its checkpoints took 1.1 cores. I infer that
-folding incompressible 1 KB rows is the limit. The run was not profiled or repeated.
+folding incompressible 1 KB rows is the limit. The run was not profiled or repeated; [overload.md](overload.md#the-store-stalls-first) has a profile of such checkpoints.

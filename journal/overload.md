@@ -279,3 +279,5 @@ Untried, in the order that I would try them:
   second channel, because reads of pages are not aligned.
 - Put a voter that drops accepts on standby until its store has caught up, so that it gets the stream instead of single fetches.
 - Prototype 1 alone, at a rate that the store sustains. Shedding overloaded the successor in two runs, one of them despite that rule.
+
+67faaa6 has the prototypes, and the next commit removes them.

@@ -158,14 +158,27 @@ final class MapStore {
     /** Adopts {@code shardMap} if it is newer, and sends it to every node: the peer graph may be disconnected. */
     void publishMap(ShardMap shardMap) {
         ShardMap previous = getShardMap();
-        if (shardMap.getVersion() > previous.getVersion()) {
-            host.adoptShardMap(shardMap);
-            Stream.concat(previous.getMembersList().stream(), shardMap.getMembersList().stream())
-                    .map(Member::getAddress)
-                    .distinct()
-                    .filter(address -> !address.equals(runtime.settings().address()))
-                    .forEach(address -> sender.sendShardMap(address, getShardMap()));
+        if (shardMap.getVersion() <= previous.getVersion()) {
+            return;
         }
+        // A member that adopts its removal sets its data aside, which the others need until one of them has the map.
+        boolean isRemoved = ShardRecords.findMemberById(shardMap, topology.getMemberId()) == null;
+        if (isRemoved) {
+            runtime.timers().scheduleAfter(runtime.intervals().leaseNanos(), () -> publishMap(shardMap));
+        } else {
+            host.adoptShardMap(shardMap);
+        }
+        Stream.concat(previous.getMembersList().stream(), shardMap.getMembersList().stream())
+                .map(Member::getAddress)
+                .distinct()
+                .filter(address -> !address.equals(runtime.settings().address()))
+                .forEach(address -> {
+                    sender.sendShardMap(address, shardMap);
+                    if (isRemoved) {
+                        // A node answers an older map with its own, which this member then adopts.
+                        sender.sendShardMap(address, previous);
+                    }
+                });
     }
 
     private ShardMap getShardMap() {

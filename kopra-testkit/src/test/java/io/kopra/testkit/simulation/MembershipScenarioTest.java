@@ -146,6 +146,32 @@ class MembershipScenarioTest {
     }
 
     @Test
+    void replacedMemberKeepsItsDataUntilTheMapThatRemovesItHasLeftTheNode() {
+        Machine controller = script.cluster.addMachine(A);
+        var spare = controller.createMember();
+        script.cluster.markRetiring(script.getMachine(A));
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder()
+                .setNodeName("a1")
+                .setNewNodeName(spare.getNodeName())
+                .setNewAddress(spare.getAddress());
+        assertThat(script.changeMembership(A, change)).isNull();
+        script.sentMessages.clear();
+        script.runUntil(() -> script.sentMessages.stream()
+                .anyMatch(sent -> sent.body() instanceof Accept accept
+                        && accept.walRecord().toStringUtf8().contains("b1:1")
+                        && !accept.walRecord().toStringUtf8().contains("a1:1")));
+        Runnable _ = controller.cutPower();
+
+        // Any change first reads the map, which the controller has proposed and no node has adopted.
+        script.getMachine(A).changeMembership(change.build(), _ -> {});
+        script.runUntil(() -> script.getMachine(A).getData().getMemberId() != 1);
+
+        assertThat(script.cluster.getMembership().getLatestMap().getMembersList())
+                .noneMatch(member -> member.getMemberId() == 1);
+    }
+
+    @Test
     void newMemberListsACopiedCommitToAReaderThatMissedIt() {
         script.addRule(LinkRule.emptyLogPages());
         script.makeReader(GROUP_ID, B);

@@ -366,3 +366,77 @@ efed7c9 came after the runs above. A second auditor read it and found it safe: a
 recorder and checker then ran on 1ad43e4 with three sites: 146,590 operations, two drains with reboots, a wipe and three rollbacks, and no violation. Only the last
 two rollbacks struck under load, because the other campaigns waited for `status` to report full replication, which it did only once the load had ended. That delay is
 not explained. Nothing shows that these runs reached the two new paths.
+
+## The sixth audit
+
+By a sixth model, while proposal batches, immediate reads, the new memtable, the log stream, shard shedding, the resync index and chunked backups were written. It wrote
+none of those. It reused the fifth audit's recorder and checker, and added long outages with a failure during the stream, a node that runs a third of the time, and incremental backups.
+
+### Findings
+
+| Finding | Found by | Result |
+|---|---|---|
+| A resync could miss a lost vote. Its index took the changed groups at the summary and the undecided ones at the listing, so a group that was decided in between was in neither. With a rolled-back disk and a partition, that could lose a commit | Reading | Fixed in fed43ea by its author; the scripted test failed first |
+| After a power loss of all sites, a node of 640 MiB ran out of heap. Terms were renewed shard by shard, so a resyncing source's table had hundreds of ranges, and every listing that waited for a silent source held a copy | A campaign | Fixed in 72ccd99. With a paused source a node had up to 765,524 ranges before, and 7 after. The crash itself was not reproduced. I first suspected the copy's windows |
+| After a power loss of all sites at 60,000 transactions a second, nothing committed for 62 s. A replayed memtable has rows and few headers, and a search for the next header sorted all of its groups. `ShardCleaner` made 4,096 such searches at each start, and the resync one for each group | Separate machines, then a profile | Fixed in 80076be and ec07f06: 21 s, in one run with both. Another run before them had 25 s, with one node starting for 65 s. I first blamed the clients' retries |
+| A replaced member read its removal from the system group and set its data aside before any other node had that map. With two of five disks lost, nobody could read it again | Seed 22018576 at 0d62a62 | Fixed in `MapStore.publishMap`: the member sends the map, and adopts it from an answer. The code is older than this round. My first fix left a member with no shards running for good; 27,000 seeds passed it, and the scripted test did not. The answering node may not have synced the map yet |
+| `erase-deleted` took 10 minutes after a partition, the idle timeout of a lost read-only transaction | A campaign | Now a listed limit |
+| Twice, on five sites that overloaded 8 cores, `status` did not say "fully replicated" for 120 s | Campaigns before 123362b | Not seen since, but a change that is 500 ms late still prevents it. **Open** |
+
+Two reports were errors of the checks. Neither change had a second reader when this was written.
+
+- Seed 21100196 at 8609d59 wiped the only disk with the map that ended a rebuild, which was a third loss among five sites. The generator now counts a site as
+  repaired once a majority has that map. The seed passes with that change alone.
+- The first run on separate machines reported 260 `MAJORITY` violations. The partition did not cut off the recorder, and all 260 were from the client that fails over.
+  The client that cannot had 241 writes and no commit. There, only that client is now judged.
+
+### Can it fail?
+
+Each build ran seeds 1 to 300, except the last two.
+
+| Broken rule | Failing seeds | Other check |
+|---|---|---|
+| A vote for one proposal counts for its whole batch | 7 | |
+| A batch does not wait for readers | 138 | |
+| A batch counts the votes of an ended epoch | **0** | A scripted test was added |
+| A batch is stable before it is applied | 238 | |
+| A cached header with a mark or a tail counts as idle | 37 | |
+| An idle group is read without leases | 164 | Independent checker: 5 stale reads |
+| A read ignores unwritten effects | 293 | Independent checker: 320 wrong reads |
+| A snapshot sees later versions of a row array | 201 | |
+| The stream retires entries without all reports | 155 | |
+| A streamed entry deposes no leader | **0** | `ReturnScenarioTest` |
+| A header forgets a run of retained entries | 254 | |
+| A resync omits the undecided groups, or the changed ones | **0**, both | `StartupScenarioTest`, both |
+| A batch commits after the ballot has changed, at the leader or at a follower | **0**, both | None. I think both are harmless: a higher ballot holds the same chosen entry |
+| A chunk's fingerprint ignores its rows | | Independent checker: 84 wrong groups after a restore |
+| A backup from the store ignores the cut | | Independent checker: 13 lost messages |
+
+Random seeds are weak on the resync, and on large batches. The 101,000 had 17.9 million commits in 17.8 million batches, 96 million immediate reads, 19 million reads of idle
+groups, 608,000 streamed groups, 356,000 copied shards and only 826 sheddings by a slow node.
+
+### Test changes
+
+| Change | Verdict |
+|---|---|
+| Ten scenarios empty the pages of the log stream | Right: they test the repair of single groups, on which safety rests and which the stream would bypass. No assertion changed |
+| The checkers and faults see a batch notice as one message for each group | As strict. They share `BatchNotice.expandNotice` with the product, but decide what is chosen from the WAL |
+| The simulated store finishes a flush that needs two checkpoints | Right: the real one does |
+| `SlowStartTest` removed; `raisesPreviousFormat` moved to `LocalStoreTest`; format 3 | Right: they follow the product. The moved test also checks a refusal |
+| `SnapshotChunksTest`, `RepairPacerTest`, `FieldWriterTest`, `DecoderFuzzTest` | New interfaces, with the same assertions or more |
+| `LargeWritesTest` expects 100 and 800 ms | As strict: exact values of a deliberately shorter interval |
+| `BackupSimulation` lists as the product does | Right. The other listing is no longer simulated there |
+| `StoredEntriesTest`, which is new, raised its bound on a header from 64 to 160 bytes | Looser, with longer logs. The header cache holds 255 |
+
+### The final runs
+
+| Commit | Runs |
+|---|---|
+| 0d62a62 | 20,000 seeds, with the failure above; 7 independent campaigns |
+| 678c81d | 101,000 seeds; 16 `verify faults` and 3 independent campaigns; separate machines with 5 and 3 sites |
+| 80076be | 2 independent campaigns |
+| ec07f06 with the first form of the `MapStore` fix | 27,000 seeds; 3 `verify faults`; separate machines with 5 sites; the upgrade from 0.1.0 |
+| With its final form | 20,000 seeds |
+
+Not run: `verify faults --half-accepted` (in the fifth audit, 101,466 positions were resolved in 10.8 s), a full disk, packet loss, and the schedules with harmful procedures.
+The upgrade killed 0.1.0 during a partition under load, and again did not count its undecided positions. The quarantine was only partly read.

@@ -85,3 +85,17 @@ entry that a majority has chosen, so they may be harmless. The third has no test
 
 Counting each entry instead slowed the repair of one long log, which a scripted test caught. A build that counted 2 KiB for each store write held 40,000 a second, and about 53,000 of 56,000 offered, with pauses at c of at most
 89 ms. But its machines had less stolen time, and I did not see its store stall, so that run does not show the effect of the limit.
+
+## Final measurements
+
+[docs/performance.md](../docs/performance.md) has the figures. The comparison with d36893c ran at 2865274, and the rest at 80076be.
+
+| Run | What happened | What limits it |
+|---|---|---|
+| `mail`, 220,000 a second, 1 million groups, 300 s | Out of budget from its first 10 s on. The vCPUs waited 4,837 s for the host in 491 s | Probably the host, since 300,000 a second on 300,000 groups held minutes later with a ninth of that wait. The larger data is not ruled out, and the run was not repeated |
+| `mail-write`, 30,000 a second, 300 s | 99.4% or more for 120 s, then as low as 0%, and 100% in the last 30 s. It ended with 48 GB of files | Not profiled. On four-core machines, checkpoints cost from half as much as the loops to as much, and a node wrote 3.4 times the payload. The host's wait was 858 s |
+| `mail`, 300,000 a second, 12 s | 26,755 per core-second, against 15,000 to 18,000 at 110,000 to 120,000 | The cost of a transaction falls with the size of an iteration, so 30,000 needs a rate at which site c's loop is saturated |
+| 2,000 clients | The servers used 17% more CPU time, and a read took 35 ms | Probably the generator, at 15 cores and 2,000 threads |
+| Isolation | `scans` 89.65%, `attachments` 98.34%, `blocking-calls` 98.90% | Unknown. Before this work, three quiet runs kept 99.86% or more beside each. It may be the host's wait of 338 s in 159 s, or a regression |
+
+A cluster of 100 processes was not run.

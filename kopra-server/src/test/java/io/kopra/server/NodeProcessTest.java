@@ -94,6 +94,7 @@ class NodeProcessTest {
     void keepsFileDescriptorsFreeWhenConnectionsExceedTheirLimit() throws Exception {
         HostAndPort endpoint = HostAndPort.fromString(address);
         try (Closer sockets = Closer.create()) {
+            int peakCount = 0;
             for (int index = 0; index < MAX_DESCRIPTOR_COUNT + 100; index++) {
                 // The first socket stays in its handshake, and the second is answered or refused.
                 sockets.register(new Socket(endpoint.getHost(), endpoint.getPort()));
@@ -101,10 +102,12 @@ class NodeProcessTest {
                 socket.setSoTimeout((int) Fixtures.TIMEOUT.toMillis());
                 socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
                 int _ = socket.getInputStream().read();
+                peakCount = Math.max(
+                        peakCount,
+                        Path.of("/proc/" + process.pid() + "/fd").toFile().list().length);
             }
 
-            assertThat(Path.of("/proc/" + process.pid() + "/fd").toFile().list())
-                    .hasSizeBetween(MAX_DESCRIPTOR_COUNT / 4, MAX_DESCRIPTOR_COUNT * 7 / 8);
+            assertThat(peakCount).isBetween(MAX_DESCRIPTOR_COUNT / 4, MAX_DESCRIPTOR_COUNT * 7 / 8);
             assertThat(process.isAlive()).isTrue();
         }
     }

@@ -43,7 +43,8 @@ final class ConnectionLimiter {
     /** A connection has no role yet, so at the limit the oldest handshake ends, and a new peer can still connect. */
     synchronized void startHandshake(Channel channel) {
         if (handshakes.size() >= limits.maxHandshakeCount()) {
-            var _ = handshakes.removeFirst().close();
+            // This skips the handlers of gRPC and TLS, which would keep the descriptor while they wait for the client.
+            var _ = handshakes.removeFirst().pipeline().firstContext().close();
         }
         handshakes.add(channel);
         channel.closeFuture().addListener(_ -> endHandshake(channel));

@@ -62,3 +62,9 @@ Three killed sites now read "No majority reachable" too, because two sites canno
   changed in place. That alone would let a focused link change its target, so the hottest groups keep their order while in use.
 - **The screenshots** again showed what the tests had passed: "not fully replicated" under a figure that was unknown, and two different
   failure rates on one page.
+
+## An unexplained failure of the browser test
+
+At dd21a40 the test failed once, after what its duration suggests were two timeouts of 120 s, starting in the case that cuts a site off and heals it. Its log was lost. The machine also ran
+another build at a raised priority. A node that sheds its shards or stays on standby would keep the page from saying "Healthy", but neither was observed: 13 further runs passed,
+and so did 36 cuts of the same kind without a browser. The test is unchanged.

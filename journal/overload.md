@@ -135,7 +135,9 @@ The limit on connections followed only the heap, and exempted admin certificates
 established connections other than peers' three eighths. With a limit of 1,024 and 1,100 connections, a node held 543 descriptors with admin certificates and 520 with client
 certificates, and `mail` beside them failed nothing.
 
-`NodeProcessTest` now runs a node under `prlimit`, with more connections than descriptors.
+`NodeProcessTest` now runs a node under `prlimit`, with more connections than descriptors. It failed once on a busy machine, and that was a bug: an evicted
+handshake was closed through gRPC, whose graceful shutdown keeps the descriptor while it waits for the client. The test had looked only at the final count. It now bounds the peak, which was the
+whole limit of 640 before the fix.
 
 ## Unary calls, measured against the target
 

@@ -60,6 +60,9 @@ The two-core loops also waited for a processor 29 to 43% of the time, and their 
 So the default is 6 ms divided by the processors, between 1 and 2 ms. An interval that follows the load was not built: a busy loop's iterations grow by themselves, and the same
 utilization wants 2 ms on a small machine and 1 ms on a large one.
 
+That four-core run kept 99.5% in budget over 145 s on 100,000 groups. **It did not repeat** with 0d62a62 for five minutes on 500,000 groups and other machines: two runs kept 94.5 and 87.4%
+(writes 83 and 57%), and the skeleton between them 99.95%. The two-core machines kept 99.2% for 52 s and then 93.9% for five minutes, against the skeleton's 99.9%.
+
 ## The compiler at a first outage
 
 One run stalled 6.15 s at a cut, with the successor saturated for six seconds, and I suspected the new compiler default. Three alternating pairs on 0d62a62, at 60,000 a second on five four-core machines,

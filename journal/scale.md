@@ -439,3 +439,39 @@ so every home's writes miss their budget. **The successor needs twice its health
 | The same, two minutes later | 8,665 | 77%, 28% |
 
 The last two do not test the interval. I had restarted the nodes to change it, and they were still loading headers, filling their caches and compiling. They do show that a restarted cluster cannot take the peak for minutes.
+
+## 25 servers after the rebuilt read and commit paths
+
+Build 0d62a62, 25 four-core servers, four generators, `mail` at 300,000 a second. One run each. The first deployment failed, so the healthy figure is the outage run's first two minutes.
+The skeleton was not run on these machines.
+
+| Groups | Period | In budget, all and writes | Failed | Per core-second |
+|---|---|---|---|---|
+| 2.5 million | Before the cut | 91.0%, 75% | 0 | 12,200 |
+| | Site c partitioned, first 3 s | 64.8%, 37% | | |
+| | The rest of the 120 s | 86.6%, 62% | 5,225 | 10,800 |
+| | 120 s after the heal | 78.1%, 43% | 0 | 9,100 |
+| 40 million | 0 to 215 s | 82.4%, 59% | 0 | |
+| | All 900 s | 72.2%, 46% | 897,544 | 8,570 |
+
+The outage run verified. In the 40-million run, a virtual machine of site a disappeared at about second 220; the other servers of its site had 7.6 GB of memory available.
+The failures were 735,570 `OVERLOADED`, 135,271 `UNAVAILABLE` and 26,703 unknown outcomes. One generator had 26% steal, and 53% in budget against 77 to 80% for the others.
+A disk of site c ended 96% full.
+
+**The 40-million run ended with `NOT_VERIFIED`: 121 violations, no unreadable group.** Each generator names five. All 20 were "N deliveries are stored, but N + 1 were acknowledged".
+
+- The lost server's successor led all 20. They were among the first 4% of the groups in the verifier's order, where the verification also stalled, with reads waiting 3 s in `confirming_position` at the successor.
+- Minutes later, all 20 had exactly the acknowledged deliveries, and the cluster had no queued message and no dead letter.
+- `MailVerifier` counts a send as an acknowledged delivery, and waits for queued messages only for 30 s from the start of the verification.
+
+So late queue deliveries are the probable cause. It is not proven: the other 101 are unknown, and reading again cannot tell a late delivery from a stale read. A stale read of a directly
+acknowledged write would also have reported "the final change count", and none of the 20 named violations is of that kind.
+Next: find why the successor stalls after the traffic has ended; let the verifier name every violation, and wait until `status` shows no queued message; repeat the run.
+
+| Share of CPU in the 40-million run | A node of b | A node of c |
+|---|---|---|
+| Workers | 42% | 34% |
+| Event loop | 40% | 37% |
+| File reads, on any thread | 13% | 16% |
+| Root look-ups | 3.9% | 6.3% |
+| Header loads | 5.7% | 4.1% |

@@ -440,3 +440,8 @@ groups, 608,000 streamed groups, 356,000 copied shards and only 826 sheddings by
 
 Not run: `verify faults --half-accepted` (in the fifth audit, 101,466 positions were resolved in 10.8 s), a full disk, packet loss, and the schedules with harmful procedures.
 The upgrade killed 0.1.0 during a partition under load, and again did not count its undecided positions. The quarantine was only partly read.
+
+### After the sixth audit's last fix
+
+At 0a83f53, 99,000 further seeds and six campaigns of 200 s had no violation. **One more batch of 1,000 did not finish:** the simulator exhausted a 12 GiB heap while
+`Replicator.resendEntries` sent a frame. Its seed is between 40,816,001 and 40,818,000. A storm of resends in the product would look like that. It is not fixed.

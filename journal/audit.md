@@ -444,4 +444,4 @@ The upgrade killed 0.1.0 during a partition under load, and again did not count 
 ### After the sixth audit's last fix
 
 At 0a83f53, 99,000 further seeds and six campaigns of 200 s had no violation. **One more batch of 1,000 did not finish:** the simulator exhausted a 12 GiB heap while
-`Replicator.resendEntries` sent a frame. Its seed is between 40,816,001 and 40,818,000. A storm of resends in the product would look like that. It is not fixed.
+`Replicator.resendEntries` sent a frame. `kopra verify simulate --first-seed 40816197 --seeds 1` is the one that does not finish. A storm of resends in the product would look like that. It is not fixed.

@@ -3,11 +3,12 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.kopra</groupId>
   <artifactId>kopra</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A transactional store with one Paxos log per entity group</description>
 
   <modules>
+    <module>kopra-junit</module>
     <module>kopra-api</module>
     <module>kopra-client</module>
     <module>kopra-backup</module>

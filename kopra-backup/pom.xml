@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kopra</groupId>
     <artifactId>kopra</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>kopra-backup</artifactId>
   <description>Backup and restore, as a client of the cluster</description>
@@ -32,5 +32,6 @@
     <dependency><groupId>software.amazon.awssdk</groupId><artifactId>url-connection-client</artifactId></dependency>
     <!-- The SDK logs through SLF4J, and so does Netty once that is on the class path. -->
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-jdk14</artifactId><version>1.7.36</version><scope>runtime</scope></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-junit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.2.0</version></parent>
+  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.3.0</version></parent>
   <artifactId>kopra-bench</artifactId>
   <description>Workloads and load generator</description>
 
@@ -13,5 +13,6 @@
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.22.4</version></dependency>
     <dependency><groupId>site.ycsb</groupId><artifactId>core</artifactId><version>0.17.0</version><scope>provided</scope></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-server</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-junit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

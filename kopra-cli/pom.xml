@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.2.0</version></parent>
+  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.3.0</version></parent>
   <artifactId>kopra-cli</artifactId>
   <description>Commands, local cluster and WAN proxy</description>
 
@@ -17,6 +17,7 @@
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-junit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
-  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.2.0</version></parent>
+  <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.3.0</version></parent>
   <artifactId>kopra-testkit</artifactId>
   <description>Deterministic simulator and history checker</description>
 
@@ -10,5 +10,6 @@
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-backup</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-junit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -1,0 +1,2 @@
+/** Support for tests that are expected to fail. */
+package io.kopra.junit;

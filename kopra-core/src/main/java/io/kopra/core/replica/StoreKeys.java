@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.InvariantViolationError;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -45,9 +46,9 @@ public final class StoreKeys {
         byte[] id = groupId.getBytes(StandardCharsets.UTF_8);
         byte[] key = new byte[GROUP_ID_OFFSET + id.length];
         ByteBuffer.wrap(key)
-                .putShort((short) shard)
+                .putShort(checkShort(shard))
                 .putInt(computeHash(groupId))
-                .putShort((short) id.length)
+                .putShort(checkShort(id.length))
                 .put(id);
         return key;
     }
@@ -55,6 +56,14 @@ public final class StoreKeys {
     /** Returns the shard and the hash of a group's key as one number, which sorts as the keys do. */
     public static long computeKeyPrefix(int shard, String groupId) {
         return ((long) shard << Integer.SIZE) | Integer.toUnsignedLong(computeHash(groupId));
+    }
+
+    /** Returns {@code value} for a key's field of two bytes. */
+    public static short checkShort(int value) {
+        if (value < 0 || value > Short.MAX_VALUE) {
+            throw new InvariantViolationError("A two-byte field of a key cannot store value=" + value);
+        }
+        return (short) value;
     }
 
     private static int computeHash(String groupId) {
@@ -67,12 +76,12 @@ public final class StoreKeys {
 
     /** Returns the lowest key of {@code shard} in HEADERS, ROWS and ENTRIES. */
     public static ByteString createShardKey(int shard) {
-        return wrapKey(ByteBuffer.allocate(2).putShort((short) shard));
+        return wrapKey(ByteBuffer.allocate(2).putShort(checkShort(shard)));
     }
 
     /** Returns the lowest key of the groups in {@code shard} whose hash, unsigned, is at least {@code hash}. */
     public static ByteString createHashKey(int shard, int hash) {
-        return wrapKey(ByteBuffer.allocate(6).putShort((short) shard).putInt(hash));
+        return wrapKey(ByteBuffer.allocate(6).putShort(checkShort(shard)).putInt(hash));
     }
 
     /** Returns the shard of a key in HEADERS, ROWS or ENTRIES. */

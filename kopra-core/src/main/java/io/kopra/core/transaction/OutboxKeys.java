@@ -3,6 +3,7 @@ package io.kopra.core.transaction;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.replica.StoreKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -59,7 +60,7 @@ public final class OutboxKeys {
     private static ByteString encodeReceiver(String receiverGroupId) {
         byte[] idBytes = receiverGroupId.getBytes(StandardCharsets.UTF_8);
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(Short.BYTES + idBytes.length)
-                .putShort((short) idBytes.length)
+                .putShort(StoreKeys.checkShort(idBytes.length))
                 .put(idBytes)
                 .array());
     }

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import io.kopra.core.model.InvariantViolationError;
 import java.nio.ByteBuffer;
 
 /**
@@ -15,25 +16,37 @@ record PageRef(long address, int storedBytes, int pageBytes, int level, int coun
     static final int BYTES = 21;
     static final int DELTA_LEVEL = -1;
 
+    /** The stored level is an unsigned byte, in which this value stands for {@link #DELTA_LEVEL}. */
+    private static final int STORED_DELTA_LEVEL = 0xFF;
+
     static long createAddress(int segmentNumber, int offset) {
         return (long) segmentNumber << Integer.SIZE | offset;
     }
 
     static PageRef decodeRef(ByteBuffer buffer, int offset) {
+        int storedLevel = Byte.toUnsignedInt(buffer.get(offset + 16));
         return new PageRef(
                 buffer.getLong(offset),
                 buffer.getInt(offset + 8),
                 buffer.getInt(offset + 12),
-                buffer.get(offset + 16),
+                storedLevel == STORED_DELTA_LEVEL ? DELTA_LEVEL : storedLevel,
                 buffer.getInt(offset + 17));
     }
 
     void encodeRef(ByteBuffer target) {
+        if (level < DELTA_LEVEL || level >= STORED_DELTA_LEVEL) {
+            throw new InvariantViolationError("A page reference cannot store level=" + level);
+        }
         target.putLong(address)
                 .putInt(storedBytes)
                 .putInt(pageBytes)
                 .put((byte) level)
                 .putInt(count);
+    }
+
+    /** Returns whether this tree has more levels than {@link TreeBuilder} gives its rows, as one of release 0.2.0 may. */
+    boolean isUnbalanced() {
+        return level > Integer.SIZE - Integer.numberOfLeadingZeros(count);
     }
 
     int getSegmentNumber() {

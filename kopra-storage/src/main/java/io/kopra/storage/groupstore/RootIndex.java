@@ -1,5 +1,7 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.primitives.Shorts;
+import com.google.common.primitives.SignedBytes;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.CacheMissException;
 import java.nio.ByteBuffer;
@@ -166,9 +168,9 @@ final class RootIndex {
         byte[] entry = new byte[HEADER_BYTES + group.bytes().length + root.length + previous.length];
         ByteBuffer.wrap(entry)
                 .putInt(firstCheckpoint)
-                .putShort((short) group.bytes().length)
-                .put((byte) root.length)
-                .put(previousRoot == null ? UNKNOWN_LENGTH : (byte) previous.length)
+                .putShort(Shorts.checkedCast(group.bytes().length))
+                .put(SignedBytes.checkedCast(root.length))
+                .put(previousRoot == null ? UNKNOWN_LENGTH : SignedBytes.checkedCast(previous.length))
                 .put(group.bytes())
                 .put(root)
                 .put(previous);

@@ -83,7 +83,8 @@ final class SegmentSet implements Closeable {
     }
 
     synchronized Segment createSegment(int checkpointNumber) throws IOException {
-        Segment segment = new Segment(directory, openSegments, ++lastNumber, checkpointNumber);
+        lastNumber = Math.incrementExact(lastNumber);
+        Segment segment = new Segment(directory, openSegments, lastNumber, checkpointNumber);
         newSegments.add(segment);
         return segment;
     }

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.primitives.Shorts;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ final class SkipList {
     }
 
     static void writeKey(ByteBuffer buffer, int node, byte[] key) {
-        buffer.putShort(node + KEY_LENGTH_FIELD, (short) key.length).put(node + KEY_FIELD, key);
+        buffer.putShort(node + KEY_LENGTH_FIELD, Shorts.checkedCast(key.length)).put(node + KEY_FIELD, key);
     }
 
     /** Returns the newest value or tombstone of {@code node} below {@code limit}, or 0. */

@@ -5,8 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds B-trees from left to right, out of rows and existing subtrees. */
+/**
+ * Builds B-trees from left to right, out of rows and existing subtrees. Every inner page but the last of its level gets at
+ * least two children, whatever the length of the keys, so the height is logarithmic in the number of leaves.
+ */
 final class TreeBuilder {
+    private static final int MIN_CHILD_COUNT = 2;
+
     final PageReader reader;
     final PageWriter writer;
     private final int targetPageBytes;
@@ -30,6 +35,22 @@ final class TreeBuilder {
     void addRows(Page leaf, int startIndex, int endIndex) throws IOException {
         getLevel(0).addEntries(leaf, startIndex, endIndex);
         splitLevel(0);
+    }
+
+    /**
+     * Returns whether the pending entries up to {@code level} can become pages with enough children. Otherwise, the caller
+     * must add the children of the next page of that level, instead of the page.
+     */
+    boolean canFlushLevels(int level) {
+        boolean hasLowerEntries = getLevel(0).getEntryCount() > 0;
+        for (int inner = 1; inner <= level; inner++) {
+            int childCount = getLevel(inner).getEntryCount() + (hasLowerEntries ? 1 : 0);
+            hasLowerEntries = childCount > 0;
+            if (hasLowerEntries && childCount < MIN_CHILD_COUNT) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Adds a subtree. Its top page is merged with the preceding entries if those are too few for a page. */
@@ -89,10 +110,10 @@ final class TreeBuilder {
     /** Splits only well above the target size, so that the remainder is no small page. A large row gets its own leaf. */
     private void splitLevel(int level) throws IOException {
         PageBuilder pending = getLevel(level);
-        int minCount = level == 0 ? 1 : 2;
-        while (pending.getEntryCount() > minCount && pending.measurePage(pending.getEntryCount()) > maxPageBytes) {
+        int minCount = level == 0 ? 1 : MIN_CHILD_COUNT;
+        while (pending.getEntryCount() >= 2 * minCount && pending.measurePage(pending.getEntryCount()) > maxPageBytes) {
             int count = minCount;
-            while (pending.measurePage(count + 1) <= targetPageBytes) {
+            while (count + minCount < pending.getEntryCount() && pending.measurePage(count + 1) <= targetPageBytes) {
                 count++;
             }
             addChild(pending.copyFirstKey(), pending.writePage(count, writer));

@@ -24,6 +24,7 @@ final class TreeUpdate {
     private final List<KeyRange> deletedRanges;
     private final Set<Long> rewrittenAddresses;
     private int rangeIndex;
+    private boolean rewritesInnerPages;
 
     /**
      * Prepares the pass.
@@ -55,6 +56,7 @@ final class TreeUpdate {
         } else if (root.level() == 0 && writer.isVictim(root)) {
             moveRootLeaf(root);
         } else {
+            rewritesInnerPages = root.isUnbalanced();
             updateSubtree(root, Keys.EMPTY, null);
         }
         return builder.finishTree();
@@ -82,12 +84,18 @@ final class TreeUpdate {
             writer.freeSubtree(subtree);
             addChanges(end);
         } else if ((range != null && (end == null || Arrays.compareUnsigned(range.start(), end) < 0))
-                || (subtree.level() > 0 && rewrittenAddresses.contains(subtree.address()))
+                || (subtree.level() > 0
+                        && (rewrittenAddresses.contains(subtree.address()) || !canShareLevel(subtree.level())))
                 || (changes.isBelow(end) && (subtree.level() > 0 || !filter.tryRetainChanges(changes, end)))) {
             rewritePage(subtree, end);
         } else {
             builder.addSubtree(firstKey, subtree);
         }
+    }
+
+    /** Returns whether the new tree can take an unchanged page of {@code level} next. */
+    private boolean canShareLevel(int level) {
+        return !rewritesInnerPages && builder.canFlushLevels(level);
     }
 
     private void rewritePage(PageRef ref, byte @Nullable [] end) throws IOException {
@@ -108,7 +116,7 @@ final class TreeUpdate {
             // The first child of an unchanged run may have to absorb the small remainder of the child before it.
             int runEndIndex = findAffectedChild(ref, page, index);
             updateSubtree(page.getChild(index), page.copyKey(index), page.copyKey(index + 1));
-            if (++index < runEndIndex) {
+            if (++index < runEndIndex && canShareLevel(ref.level() - 1)) {
                 builder.addChildren(page, ref.level(), index, runEndIndex);
                 index = runEndIndex;
             }

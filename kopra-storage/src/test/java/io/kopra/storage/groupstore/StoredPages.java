@@ -1,0 +1,59 @@
+package io.kopra.storage.groupstore;
+
+import com.google.protobuf.ByteString;
+import io.kopra.storage.wal.BlockBuffer;
+import io.kopra.storage.wal.WalFile;
+import java.io.IOException;
+import java.util.Set;
+
+/** Reads and writes the pages of a {@link StoreFixture} directly, in shapes that its store would not produce. */
+final class StoredPages {
+    final PageReader reader;
+    final PageWriter writer;
+
+    private final StoreFixture fixture;
+    private final GroupKey group;
+    private final SegmentSet segments;
+    private final SegmentWriter segmentWriter;
+    private final IndexStore.Batch batch;
+
+    /** All written pages belong to {@code groupKey}, and go to one segment. */
+    StoredPages(StoreFixture fixture, ByteString groupKey) throws IOException {
+        this.fixture = fixture;
+        group = new GroupKey(groupKey.toByteArray());
+        segments = new SegmentSet(fixture.directory, Long.MAX_VALUE);
+        segments.openSegments(fixture.index.openView());
+        reader = new PageReader(segments, new BlockCache(MemorySource.HEAP, 1 << 16), _ -> {});
+        segmentWriter =
+                new SegmentWriter(segments, BlockBuffer.allocateBlocks(WalFile.BLOCK_BYTES), Integer.MAX_VALUE, 1, 0);
+        batch = fixture.index.startBatch();
+        writer = new PageWriter(
+                reader, new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, batch, Set.of(), false));
+        writer.startGroup(group, false, GroupRoot.EMPTY);
+    }
+
+    PageRef readTree() {
+        ByteString root = fixture.index.openView().getValue(IndexTable.GROUPS, group.bytes());
+        return GroupRoot.decodeRoot(root.toByteArray()).tree();
+    }
+
+    PageRef writeLeaf(ByteString key, ByteString value) throws IOException {
+        Memtable memtable = new Memtable(new MemtableMemory(MemorySource.HEAP, 1 << 16), 0);
+        memtable.writeRow(group, key.toByteArray(), value);
+        memtable.publishWrites();
+        RowCursor row = memtable.findRows(group, memtable.getPublishedBytes()).openCursor(false);
+        row.seekKey(Keys.EMPTY);
+        PageBuilder leaf = new PageBuilder(0);
+        leaf.addRow(row);
+        return leaf.writePage(1, writer);
+    }
+
+    /** Makes {@code root} the stored root of the group, and opens the fixture's store again. */
+    void commitRoot(GroupRoot root) throws IOException {
+        segmentWriter.finishSegment();
+        segments.prepareChanges(batch, Set.of());
+        batch.writeValue(IndexTable.GROUPS, group.bytes(), root.tree() == null ? null : root.encodeRoot());
+        batch.commitBatch(fixture.index.readProgress());
+        fixture.openStore();
+    }
+}

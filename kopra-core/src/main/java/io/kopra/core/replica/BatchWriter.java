@@ -5,7 +5,6 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
-import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.MetadataWrite;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
@@ -32,11 +31,14 @@ public final class BatchWriter {
      */
     private static final long UNWRITTEN_REPLICA_BYTES = 4096;
 
+    /** What an entry's objects and store writes take on the heap, besides its encoding and its group's id. */
+    static final int ENTRY_OVERHEAD_BYTES = 640;
+
     /** A batch is submitted when it reaches this size, without waiting for the end of the iteration. */
     private static final int TARGET_BATCH_BYTES = 8 << 20;
 
-    /** The end of a batch, as a count of all WAL bytes since the process started. */
-    private record BatchEnd(long sequence, long walBytes) {}
+    /** The end of a batch, as counts of all WAL bytes and of their size on the heap since the process started. */
+    private record BatchEnd(long sequence, long walBytes, long heapBytes) {}
 
     private final NodeRuntime runtime;
     private final ArrayDeque<Long> unsyncedSubmitNanos = new ArrayDeque<>();
@@ -50,6 +52,7 @@ public final class BatchWriter {
     private List<Runnable> writeActions = new ArrayList<>();
     private long metadataBytes;
     private long expandedBytes;
+    private long entryOverheadBytes;
     private long dueNanos = Long.MAX_VALUE;
 
     private long openSequence;
@@ -62,6 +65,7 @@ public final class BatchWriter {
     private long agingSequence;
     private long nextAgingNanos;
     private long walBytes;
+    private long heapBytes;
     private long unwrittenBytes;
     private int unwrittenReplicaCount;
 
@@ -77,9 +81,7 @@ public final class BatchWriter {
         writtenSequence = lastSequence;
         expiredSequence = lastSequence;
         agingSequence = lastSequence;
-        // Retained entries stay on the heap while their records are in the window, so it also bounds memory.
-        NodeSettings.Capacity capacity = runtime.settings().capacity();
-        redoWindowBytes = Math.min(capacity.maxRedoBytes(), capacity.maxBufferedBytes());
+        redoWindowBytes = runtime.settings().capacity().maxRedoBytes();
     }
 
     /** Attests every sync from now on. The disk must be verified, or an old one would pass at its next start. */
@@ -139,12 +141,14 @@ public final class BatchWriter {
 
     /** Returns whether storage is so far behind that no more entries may be added. */
     public boolean isBacklogged() {
-        return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes();
+        return unwrittenBytes + getOpenBytes() + entryOverheadBytes
+                > runtime.settings().capacity().maxBufferedBytes();
     }
 
     /** Returns whether bulk transfers must wait, so that the bytes in flight never make the storage {@link #isBacklogged}. */
     public boolean isBehind() {
-        return unwrittenBytes + getOpenBytes() > runtime.settings().capacity().maxBufferedBytes() / 4;
+        return unwrittenBytes + getOpenBytes() + entryOverheadBytes
+                > runtime.settings().capacity().maxBufferedBytes() / 4;
     }
 
     /** Counts a replica whose first unwritten effects are in the open batch. */
@@ -157,9 +161,15 @@ public final class BatchWriter {
         expandedBytes += byteCount;
     }
 
+    /** Counts entries that the open batch adds to the log of {@code replica}. */
+    void countEntries(Replica replica, int entryCount) {
+        entryOverheadBytes +=
+                (long) entryCount * (ENTRY_OVERHEAD_BYTES + replica.getGroupId().length());
+    }
+
     /** Returns whether the open batch should be submitted before more is added to it. */
     public boolean isOpenBatchFull() {
-        return getOpenBytes() >= TARGET_BATCH_BYTES;
+        return getOpenBytes() + entryOverheadBytes >= TARGET_BATCH_BYTES;
     }
 
     private long getOpenBytes() {
@@ -255,6 +265,7 @@ public final class BatchWriter {
     public void submitBatch(long neededSequence) {
         long sequence = openSequence++;
         long batchBytes = getOpenBytes() + BATCH_OVERHEAD_BYTES;
+        long batchHeapBytes = batchBytes + entryOverheadBytes;
         boolean hasVotes = groupRecords.getByteCount() > 0 || records.getMetadataWritesCount() > 0;
         List<Runnable> afterSync = syncActions;
         List<Runnable> afterWrite = writeActions;
@@ -267,13 +278,14 @@ public final class BatchWriter {
         writeActions = new ArrayList<>();
         metadataBytes = 0;
         expandedBytes = 0;
+        entryOverheadBytes = 0;
         dueNanos = Long.MAX_VALUE;
 
-        long backlogBytes = batchBytes + UNWRITTEN_REPLICA_BYTES * unwrittenReplicaCount;
+        long backlogBytes = batchHeapBytes + UNWRITTEN_REPLICA_BYTES * unwrittenReplicaCount;
         unwrittenReplicaCount = 0;
         unwrittenBytes += backlogBytes;
         unsyncedSubmitNanos.add(runtime.getNowNanos());
-        advanceRedoWindow(sequence, batchBytes);
+        advanceRedoWindow(sequence, batchBytes, batchHeapBytes);
         advanceAgedSequence(sequence);
         runtime.events().countEvent(EventCounts.Event.WAL_BATCHES);
         Runnable onSynced = () -> {
@@ -300,10 +312,14 @@ public final class BatchWriter {
         }
     }
 
-    private void advanceRedoWindow(long sequence, long batchBytes) {
+    /** Retained entries stay on the heap while their records are in the window, so it also bounds memory. */
+    private void advanceRedoWindow(long sequence, long batchBytes, long batchHeapBytes) {
         walBytes += batchBytes;
-        redoWindow.add(new BatchEnd(sequence, walBytes));
-        while (walBytes - redoWindow.element().walBytes() > redoWindowBytes) {
+        heapBytes += batchHeapBytes;
+        redoWindow.add(new BatchEnd(sequence, walBytes, heapBytes));
+        while (walBytes - redoWindow.element().walBytes() > redoWindowBytes
+                || heapBytes - redoWindow.element().heapBytes()
+                        > runtime.settings().capacity().maxBufferedBytes()) {
             expiredSequence = Math.max(expiredSequence, redoWindow.remove().sequence());
         }
     }

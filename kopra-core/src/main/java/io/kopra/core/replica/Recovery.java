@@ -23,14 +23,18 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds a node's state from the store and the WAL. A record is skipped if its group's header is at least as new.
  * Rows may be newer than their header; applying the same effects again, in order, ends in the same rows.
+ *
+ * <p>The heap holds a bounded number of committed entries, and a stored tail only once a record needs it.
  */
 public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     private final Storage storage;
@@ -45,14 +49,24 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     /** The shards that the replay has deleted. That is its only change to stored replicas, and outdates prefetched ones. */
     private final BitSet droppedShards = new BitSet();
 
+    /** The replicas that have had entries on the heap since {@link #entryCount} was reset. */
+    private final Set<Replica> retainingReplicas = new LinkedHashSet<>();
+
+    /** The replicas that the current batch has changed while their tails were in the store. */
+    private final Set<Replica> unloadedReplicas = new LinkedHashSet<>();
+
+    private final long maxEntryCount;
+    private long entryCount;
+
     private final RecentRecords recentRecords;
 
     private @Nullable NodeRecord nodeRecord;
     private List<StoreWrite> writes = new ArrayList<>();
     private long firstSequence = Long.MAX_VALUE;
 
-    private Recovery(Storage storage, int maxRecentRecords) {
-        recentRecords = new RecentRecords(maxRecentRecords);
+    private Recovery(Storage storage, NodeSettings.Capacity capacity) {
+        recentRecords = new RecentRecords(Math.ceilDiv(capacity.maxCachedGroups(), 4));
+        maxEntryCount = capacity.maxBufferedBytes() / (2 * BatchWriter.ENTRY_OVERHEAD_BYTES);
         this.storage = storage;
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             nodeRecord = readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser());
@@ -63,10 +77,11 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
 
     /** Blocks until the WAL is replayed. */
     public static RecoveredState recoverState(Storage storage, NodeSettings.Capacity capacity) {
-        Recovery recovery = new Recovery(storage, Math.ceilDiv(capacity.maxCachedGroups(), 4));
+        Recovery recovery = new Recovery(storage, capacity);
         long lastSequence = storage.replayWal(recovery);
         long redoSequence = Math.min(recovery.firstSequence, lastSequence + 1);
         recovery.recentRecords.forgetBatches(redoSequence - 1);
+        recovery.dirtyReplicas.values().removeIf(replica -> !replica.isTailLoaded());
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             return new RecoveredState(
                     readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()),
@@ -105,10 +120,12 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
             try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
                 records.forEach(record -> replayRecord(snapshot, sequence, record));
             }
+            storeDueReplicas(sequence);
         }
         for (int shard : batch.getDroppedShardsList()) {
             if (!isDroppedInStore(shard, sequence)) {
                 dirtyReplicas.values().removeIf(replica -> replica.getShard() == shard);
+                retainingReplicas.removeIf(replica -> replica.getShard() == shard);
                 ReplicaCodec.deleteShard(shard, sequence, writes);
                 droppedShards.set(shard);
             }
@@ -139,7 +156,41 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         }
         recentRecords.addRecord(replica, sequence);
         replica.lastSequence = sequence;
+        if (replica.needsTail(record)) {
+            ReplicaCodec.loadTail(snapshot, replica);
+        }
         replica.applyRecord(record, this);
+        replica.dropHeapEntries(Math.min(replica.commitPosition, replica.storedValidEnd));
+        entryCount += Replica.countEntries(record);
+        if (!replica.isTailLoaded()) {
+            unloadedReplicas.add(replica);
+        } else if (replica.heapEntries != null) {
+            retainingReplicas.add(replica);
+        }
+    }
+
+    /** Runs after the last record of batch {@code sequence}, so that a header's sequence covers its whole batch. */
+    private void storeDueReplicas(long sequence) {
+        unloadedReplicas.forEach(replica -> storeReplica(replica, sequence));
+        unloadedReplicas.clear();
+        if (entryCount > maxEntryCount) {
+            retainingReplicas.stream()
+                    .filter(replica -> replica.getFirstHeapPosition() <= replica.commitPosition)
+                    .forEach(replica -> storeReplica(replica, sequence));
+            retainingReplicas.clear();
+            entryCount = 0;
+        }
+    }
+
+    /** The replica stays in {@link #dirtyReplicas}, because a snapshot may lack these writes until the replay ends. */
+    private void storeReplica(Replica replica, long sequence) {
+        replica.lastSequence = sequence;
+        ReplicaCodec.storeLog(replica, writes);
+        writes.add(new StoreWrite.Put(
+                Table.HEADERS,
+                replica.getGroupKey(),
+                ReplicaCodec.createHeader(replica, sequence).toByteString()));
+        replica.dropHeapEntries(replica.commitPosition);
     }
 
     private Replica loadReplica(StoreSnapshot snapshot, String groupId) {
@@ -149,7 +200,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         }
         NodeRecord node = Objects.requireNonNull(nodeRecord);
         int shard = Shards.computeShard(groupId, node.getShardCount());
-        return ReplicaCodec.loadReplica(snapshot, groupId, shard, node.getSite());
+        return ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, node.getSite());
     }
 
     /** Returns whether the store has already deleted what batch {@code sequence} did to the shard. */

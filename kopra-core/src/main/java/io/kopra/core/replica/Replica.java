@@ -193,6 +193,11 @@ public final class Replica {
         return lastPosition > commitPosition;
     }
 
+    /** False only in {@link Recovery} and during a load. */
+    boolean isTailLoaded() {
+        return getFirstHeapPosition() <= commitPosition + 1;
+    }
+
     /** Returns whether the replica has committed every accept that it knows of. */
     public boolean isFullyCommitted() {
         return mark == null && !hasTail();
@@ -453,6 +458,20 @@ public final class Replica {
             mark = mark == null ? record.getMark() : Ballots.selectHigherMark(mark, record.getMark());
         }
         finishChange();
+    }
+
+    static int countEntries(GroupRecord record) {
+        return record.getLearnedEntriesCount()
+                + record.getAccepted().getEntriesCount()
+                + record.getCopiedTail().getEntriesCount();
+    }
+
+    /** Returns whether {@code record} commits or replaces entries of the tail, which must then be on the heap. */
+    boolean needsTail(GroupRecord record) {
+        return record.getCommitPosition() > commitPosition
+                || record.getLearnedEntriesCount() > 0
+                || (record.hasAccepted() && record.getAccepted().getFirstPosition() <= lastPosition)
+                || (record.hasCopiedTail() && record.getCopiedTail().getFirstPosition() <= lastPosition);
     }
 
     private void advancePositions(long newCommitPosition, long newStablePosition, Effector effector) {

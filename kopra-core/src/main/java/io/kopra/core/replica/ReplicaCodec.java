@@ -17,19 +17,33 @@ public final class ReplicaCodec {
 
     /** Reads a replica with its tail. A group that the store lacks is at position 0. Blocks. */
     public static Replica loadReplica(StoreSnapshot snapshot, String groupId, int shard, int site) {
-        ByteString groupKey = StoreKeys.createGroupKey(shard, groupId);
-        ByteString encodedHeader = snapshot.getValue(Table.HEADERS, groupKey);
-        if (encodedHeader == null) {
-            return new Replica(groupId, shard, site);
-        }
-        Replica replica =
-                decodeReplica(StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader), groupId, shard, site);
-        if (replica.hasTail()) {
-            replica.heapEntries = replica.storedEntries.loadEntries(
-                    snapshot, groupKey, replica.commitPosition + 1, replica.lastPosition, Long.MAX_VALUE);
-            replica.finishChange();
-        }
+        Replica replica = loadWithoutTail(snapshot, groupId, shard, site);
+        loadTail(snapshot, replica);
         return replica;
+    }
+
+    /** Like {@link #loadReplica}, but leaves the entries of the tail in the store. */
+    static Replica loadWithoutTail(StoreSnapshot snapshot, String groupId, int shard, int site) {
+        ByteString encodedHeader = snapshot.getValue(Table.HEADERS, StoreKeys.createGroupKey(shard, groupId));
+        return encodedHeader == null
+                ? new Replica(groupId, shard, site)
+                : decodeReplica(StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader), groupId, shard, site);
+    }
+
+    /** Reads the part of the replica's tail that is not on the heap. Blocks. */
+    static void loadTail(StoreSnapshot snapshot, Replica replica) {
+        if (replica.isTailLoaded()) {
+            return;
+        }
+        List<Entry> entries = replica.storedEntries.loadEntries(
+                snapshot,
+                replica.getGroupKey(),
+                replica.commitPosition + 1,
+                replica.getFirstHeapPosition() - 1,
+                Long.MAX_VALUE);
+        entries.addAll(replica.copyEntriesFrom(replica.getFirstHeapPosition()));
+        replica.heapEntries = entries;
+        replica.finishChange();
     }
 
     /** Returns the replica of a stored header, without the entries of its tail. */
@@ -86,23 +100,21 @@ public final class ReplicaCodec {
 
     private static void storeEntries(Replica replica, List<StoreWrite> writes) {
         long keptEnd = Math.max(replica.stablePosition, replica.storedValidEnd);
-        deleteEntries(replica, replica.storedStart, Math.min(replica.stablePosition, replica.storedEnd), writes);
-        deleteEntries(replica, keptEnd, replica.storedEnd, writes);
+        replica.storedEntries.addDeletes(
+                replica.getGroupKey(),
+                replica.storedStart,
+                Math.min(replica.stablePosition, replica.storedEnd),
+                writes);
+        replica.storedEntries.addDeletes(replica.getGroupKey(), keptEnd, replica.storedEnd, writes);
         StoredEntries stored = replica.storedEntries.retainRuns(replica.stablePosition, keptEnd);
         if (keptEnd < replica.lastPosition) {
             List<Entry> entries = replica.copyEntriesFrom(keptEnd + 1);
-            stored = stored.appendRun(keptEnd + 1, entries, replica.lastSequence);
+            stored = stored.appendRun(replica.getGroupId(), keptEnd + 1, entries, replica.lastSequence);
             for (int index = 0; index < entries.size(); index++) {
                 writes.add(stored.createPut(replica.getGroupKey(), keptEnd + 1 + index, entries.get(index)));
             }
         }
         replica.storedEntries = stored;
-    }
-
-    private static void deleteEntries(Replica replica, long afterPosition, long lastPosition, List<StoreWrite> writes) {
-        for (long position = afterPosition + 1; position <= lastPosition; position++) {
-            writes.add(replica.storedEntries.createDelete(replica.getGroupKey(), position));
-        }
     }
 
     public static GroupHeader createHeader(Replica replica, long sequence) {

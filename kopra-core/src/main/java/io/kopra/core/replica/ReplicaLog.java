@@ -84,6 +84,7 @@ public final class ReplicaLog {
         GroupRecord built = record.setGroupId(replica.getGroupId()).build();
         int previousKinds = replica.getWorkKinds();
         replica.applyRecord(built, effector);
+        batches.countEntries(replica, Replica.countEntries(built));
         RecordCodec.writeRecord(batches.startRecord(), built);
         finishRecord(replica, previousKinds);
     }
@@ -96,6 +97,7 @@ public final class ReplicaLog {
             Replica replica = replicaFinder.apply(record.getGroupId());
             int previousKinds = replica.getWorkKinds();
             replica.applyRecord(record, effector);
+            batches.countEntries(replica, Replica.countEntries(record));
             finishRecord(replica, previousKinds);
         }
     }
@@ -104,6 +106,7 @@ public final class ReplicaLog {
     public void logAccept(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries) {
         int previousKinds = replica.getWorkKinds();
         replica.applyAccept(ballot, firstPosition, entries);
+        batches.countEntries(replica, entries.size());
         RecordCodec.writeAccept(batches.startRecord(), replica.getGroupId(), ballot, firstPosition, entries);
         finishRecord(replica, previousKinds);
     }
@@ -112,6 +115,7 @@ public final class ReplicaLog {
     public void logAccept(Replica replica, Accept accept) {
         int previousKinds = replica.getWorkKinds();
         replica.applyAccept(accept.ballot(), accept.firstPosition(), accept.entries());
+        batches.countEntries(replica, accept.entries().size());
         batches.startRecord().appendFields(accept.walRecord());
         finishRecord(replica, previousKinds);
     }

@@ -31,7 +31,7 @@ final class ReplicaPrefetcher {
                 if (startsWork && !replicas.containsKey(groupId)) {
                     int shard = Shards.computeShard(groupId, nodeRecord.getShardCount());
                     replicas.putIfAbsent(
-                            groupId, ReplicaCodec.loadReplica(snapshot, groupId, shard, nodeRecord.getSite()));
+                            groupId, ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, nodeRecord.getSite()));
                 }
             }
         }

@@ -9,6 +9,7 @@ import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.wire.SharingOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class StoredEntries {
 
     /** The sequence of a run that is in {@link Table#ENTRIES}, because an entry of it is too large for a row. */
     private static final long TABLE_SEQUENCE = 0;
+
+    /** More entries than this are deleted by ranges, which cost the store more than a few tombstones. */
+    private static final int MAX_POINT_DELETES = 32;
 
     /**
      * For each run, its first position and its sequence. A run ends where the next one starts. Entries before the first
@@ -82,11 +86,43 @@ public final class StoredEntries {
     }
 
     StoreWrite createPut(ByteString groupKey, long position, Entry entry) {
-        return new StoreWrite.Put(selectTable(position), createKey(groupKey, position), entry.toByteString());
+        return new StoreWrite.Put(
+                selectTable(position), createKey(groupKey, position), SharingOutput.encodeMessage(entry));
     }
 
-    StoreWrite createDelete(ByteString groupKey, long position) {
-        return new StoreWrite.Delete(selectTable(position), createKey(groupKey, position));
+    /** Appends the deletes of the positions above {@code afterPosition} through {@code lastPosition}. Their number is bounded. */
+    void addDeletes(ByteString groupKey, long afterPosition, long lastPosition, List<StoreWrite> writes) {
+        boolean usesRanges = lastPosition - afterPosition > MAX_POINT_DELETES;
+        for (long position = afterPosition + 1; position <= lastPosition; ) {
+            long endPosition = usesRanges ? Math.min(lastPosition, findRunEnd(position)) : position;
+            ByteString key = createKey(groupKey, position);
+            writes.add(
+                    endPosition == position
+                            ? new StoreWrite.Delete(selectTable(position), key)
+                            : new StoreWrite.DeleteRange(
+                                    selectTable(position),
+                                    key,
+                                    StoreKeys.createSuccessorKey(createKey(groupKey, endPosition))));
+            position = endPosition + 1;
+        }
+    }
+
+    /** Returns the last position that the run of {@code position} can have. */
+    private long findRunEnd(long position) {
+        int nextIndex = findRunIndex(position) + 2;
+        return nextIndex < runs.length ? runs[nextIndex] - 1 : Long.MAX_VALUE;
+    }
+
+    /** Returns whether an entry in a range of positions may be larger than {@link Limits#MAX_VALUE_BYTES}. */
+    public boolean mayHaveLargeEntry(long firstPosition, long lastPosition) {
+        for (long position = firstPosition;
+                position <= lastPosition;
+                position = Math.min(lastPosition, findRunEnd(position)) + 1) {
+            if (findSequence(position) == TABLE_SEQUENCE) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the runs that have a position above {@code afterPosition} and at most {@code lastPosition}. */
@@ -99,8 +135,10 @@ public final class StoredEntries {
     }
 
     /** Returns runs that also locate {@code entries}, which start at {@code firstPosition} and are in batch {@code sequence}. */
-    StoredEntries appendRun(long firstPosition, List<Entry> entries, long sequence) {
-        boolean needsTable = false;
+    StoredEntries appendRun(String groupId, long firstPosition, List<Entry> entries, long sequence) {
+        // A shard log's keys have no id length. Only such an id can continue a shorter one with the leading zeros of a
+        // position, and so have keys in a range that the other group deletes.
+        boolean needsTable = groupId.endsWith("\0") || groupId.contains("\0\0\0");
         for (Entry entry : entries) {
             needsTable |= entry.getSerializedSize() > Limits.MAX_VALUE_BYTES;
         }

@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Encodes a message with references to its large fields. Copying 16 MiB took the event loop tens of milliseconds. */
-final class SharingOutput extends ByteArrayOutputStream {
+public final class SharingOutput extends ByteArrayOutputStream {
     /** An array that is larger than the encoder's own buffer belongs to an immutable field of the message. */
     private static final int MIN_SHARED_BYTES = 16 * CodedOutputStream.DEFAULT_BUFFER_SIZE;
 
@@ -17,7 +17,7 @@ final class SharingOutput extends ByteArrayOutputStream {
 
     private SharingOutput() {}
 
-    static ByteString encodeMessage(MessageLite message) {
+    public static ByteString encodeMessage(MessageLite message) {
         if (message.getSerializedSize() < MIN_SHARED_BYTES) {
             return message.toByteString();
         }

@@ -13,6 +13,7 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
     private record StoredKey(Table table, ByteString key) {}
@@ -66,6 +69,45 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
         assertThat(store).isEmpty();
     }
 
+    @Test
+    void trimOfALongLogTakesOneWriteForEachRun() {
+        for (int run = 0; run < 3; run++) {
+            acceptEntries(replica.getLastPosition() + 1, 5_000, 8);
+            replica.applyProgress(replica.getLastPosition(), 0, this);
+            writeBackAndReload();
+        }
+
+        replica.applyProgress(15_000, 14_000, this);
+
+        assertThat(writeBackAndReload()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\0", "\0\0", "\0\0\0\0\0\0\0\5x", "\0x"})
+    void trimKeepsTheEntriesOfAGroupWithALongerId(String idSuffix) {
+        ByteString otherKey = StoreKeys.createGroupKey(0, "group" + idSuffix);
+        StoreWrite.Put otherPut = (StoreWrite.Put) StoredEntries.NO_RUNS
+                .appendRun("group" + idSuffix, 70_000, List.of(createEntry(8)), 1)
+                .createPut(otherKey, 70_000, createEntry(8));
+        acceptEntries(1, 1_000, 8);
+        writeBackAndReload();
+
+        replica.applyProgress(1_000, 1_000, this);
+
+        assertThat(writeBackAndReload())
+                .filteredOn(StoreWrite.DeleteRange.class::isInstance)
+                .singleElement()
+                .matches(range ->
+                        !containsKey((StoreWrite.DeleteRange) range, new StoredKey(otherPut.table(), otherPut.key())));
+    }
+
+    private static boolean containsKey(StoreWrite.DeleteRange range, StoredKey stored) {
+        Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
+        return stored.table() == range.table()
+                && keyOrder.compare(stored.key(), range.start()) >= 0
+                && keyOrder.compare(stored.key(), range.end()) < 0;
+    }
+
     private void acceptEntries(long firstPosition, int entryCount, int effectsBytes) {
         List<Entry> entries = Stream.generate(() -> createEntry(effectsBytes))
                 .limit(entryCount)
@@ -86,7 +128,7 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
         return Entry.newBuilder().setEffects(ByteString.copyFrom(effects)).build();
     }
 
-    private void writeBackAndReload() {
+    private List<StoreWrite> writeBackAndReload() {
         List<StoreWrite> writes = new ArrayList<>();
         replica.lastSequence++;
         ReplicaCodec.storeLog(replica, writes);
@@ -97,6 +139,8 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
                 store.put(new StoredKey(table, key), value);
             } else if (write instanceof StoreWrite.Delete(Table table, ByteString key)) {
                 store.remove(new StoredKey(table, key));
+            } else if (write instanceof StoreWrite.DeleteRange range) {
+                store.keySet().removeIf(stored -> containsKey(range, stored));
             }
         }
         List<Entry> expectedEntries = expectedLog.subList((int) replica.getStablePosition(), expectedLog.size());
@@ -113,6 +157,7 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
                         replica.getLastPosition(),
                         Long.MAX_VALUE);
         assertThat(entries).isEqualTo(expectedEntries);
+        return writes;
     }
 
     @Override

@@ -100,8 +100,13 @@ final class ScriptedCluster {
     }
 
     private ScriptedCluster(Timing timing) {
+        this(timing, List.of(1, 1, 1, 1, 1));
+    }
+
+    /** Creates a cluster with {@code nodeCounts} nodes in its sites, and starts none. */
+    ScriptedCluster(Timing timing, List<Integer> nodeCounts) {
         ClusterSettings settings = new ClusterSettings(
-                new ClusterSettings.Topology(List.of(1, 1, 1, 1, 1), 0, 4),
+                new ClusterSettings.Topology(nodeCounts, 0, 4),
                 timing,
                 new Capacity(1_000, 1 << 20, 64 << 10, 64 << 10),
                 ReadPolicy.ADAPTIVE,

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JoinRequester {
     /** How long a member of the first map that no peer has seen may still get that map from {@code kopra init}. */
-    private static final int INIT_WAIT_LEASES = 5;
+    static final int INIT_WAIT_LEASES = 5;
 
     private final NodeRuntime runtime;
     private final BiConsumer<ShardMap, Member> onAdmitted;

@@ -22,6 +22,9 @@ final class PeerReports {
     /** The members that an operator has told this node not to wait for. */
     private final Set<Integer> skippedIds = new HashSet<>();
 
+    /** The members that have answered before their first incarnation. */
+    private final Set<Integer> unstartedIds = new HashSet<>();
+
     PeerReports(NodeRecord nodeRecord) {
         this.nodeRecord = nodeRecord;
     }
@@ -32,6 +35,9 @@ final class PeerReports {
         } else {
             emptyIds.remove(senderId);
             reportsByMemberId.put(senderId, report);
+            if (report.getHasNeverRun()) {
+                unstartedIds.add(senderId);
+            }
         }
     }
 
@@ -59,6 +65,19 @@ final class PeerReports {
 
     boolean hasAllAnswers(Shard shard) {
         return streamPeerIds(shard).allMatch(memberId -> hasReport(memberId) || isExempt(memberId));
+    }
+
+    /** Returns whether no voter of the shard had cast a vote when this process started. */
+    boolean isUnused(Shard shard) {
+        return nodeRecord.getIncarnation() == 0 && streamPeerIds(shard).allMatch(unstartedIds::contains);
+    }
+
+    /** Returns whether a peer is empty, or is starting and lacks this node's answer. */
+    boolean hasWaitingPeer(Shard shard) {
+        return streamPeerIds(shard)
+                .filter(memberId -> !skippedIds.contains(memberId))
+                .anyMatch(memberId ->
+                        emptyIds.contains(memberId) || getReport(memberId).getAwaitsAnswer());
     }
 
     /** Returns whether the members with verified disks meet every majority of the shard in a site other than this one. */

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>With a {@link DiskProof} the disk is intact, and a majority with this node is enough. Without one, it may have lost
  * votes that a leader holds or has yet to receive. Those are fenced first: by every peer, which ignores the earlier
  * incarnations from its report on, or else by a new epoch. The incarnation then starts with a resync.
+ *
+ * <p>The members of a new cluster exchange answers before any of them runs. Each then knows that no vote can have been
+ * lost, and needs no peer for its resync, so the first commit already survives the failure of a minority.
  */
 public final class StartupCheck {
     /** Connections are still being opened, and frames are dropped meanwhile, so the first queries repeat quickly. */
@@ -57,6 +60,9 @@ public final class StartupCheck {
 
     /** The proof shows a loss, and no other site can make up for it. */
     private boolean hasUnrecoverableLoss;
+
+    /** No voter of this node's shards had run when this process started. */
+    private boolean isClusterNew;
 
     private long quorumNanos = Long.MAX_VALUE;
     private int queryCount;
@@ -154,6 +160,8 @@ public final class StartupCheck {
             return "It saves its new incarnation";
         } else if (isDiskProven) {
             return "It must reach a majority of each shard's voters, and has no answer from " + silentNames;
+        } else if (isAwaitingNewPeers()) {
+            return "It waits for the other nodes of its new cluster to start";
         } else if (quorumNanos == Long.MAX_VALUE) {
             return "It has no proof that its disk is current, so it needs all other voters, a majority that runs"
                     + " without it, or `kopra node force-start`. It has no answer from " + silentNames;
@@ -162,9 +170,9 @@ public final class StartupCheck {
                 + " epoch, or for an answer from " + silentNames;
     }
 
-    /** Returns whether the member's node has answered as empty, or an operator has said not to wait for it. */
+    /** Returns whether the member has answered with no votes, or an operator has said not to wait for it. */
     public boolean isExempt(int memberId) {
-        return reports.isExempt(memberId);
+        return isClusterNew || reports.isExempt(memberId);
     }
 
     /** Stops waiting for members whose data an operator has given up. */
@@ -201,6 +209,9 @@ public final class StartupCheck {
                         shardMap,
                         ProgressReport.newBuilder()
                                 .setQuery(query)
+                                .setHasNeverRun(nodeRecord.getIncarnation() == 0)
+                                .setAwaitsAnswer(listSilentPeers().stream()
+                                        .anyMatch(peer -> peer.getMemberId() == query.getMemberId()))
                                 .setRecord(Runs.findPeerRecord(nodeRecord, query.getMemberId())));
             } else if (handshake.hasProgressReport() && !isFinished) {
                 ProgressReport report = handshake.getProgressReport();
@@ -293,7 +304,8 @@ public final class StartupCheck {
         if (isFinished) {
             return;
         }
-        if (!storedShards.stream().allMatch(reports::hasMajorityWithThisNode)
+        if (isAwaitingNewPeers()
+                || !storedShards.stream().allMatch(reports::hasMajorityWithThisNode)
                 || !unprovenShards.stream()
                         .allMatch(shard -> reports.hasAllAnswers(shard) || reports.hasVerifiedMajority(shard))) {
             quorumNanos = Long.MAX_VALUE;
@@ -302,8 +314,18 @@ public final class StartupCheck {
         quorumNanos = Math.min(quorumNanos, runtime.getNowNanos());
         if (storedShards.stream().allMatch(reports::hasAllAnswers) || (isQuorumOverdue() && areOldVotesFenced())) {
             isFinished = true;
+            isClusterNew = shardMap.getVersion() == 1 && storedShards.stream().allMatch(reports::isUnused);
             onPassed.run();
         }
+    }
+
+    /** A peer that has not started when {@code kopra init} should have reached it counts as failed. */
+    private boolean isAwaitingNewPeers() {
+        return nodeRecord.getIncarnation() == 0
+                && !isDiskProven
+                && runtime.getNowNanos() - startNanos
+                        < JoinRequester.INIT_WAIT_LEASES * runtime.intervals().leaseNanos()
+                && storedShards.stream().anyMatch(reports::hasWaitingPeer);
     }
 
     /** Returns whether enough peers have answered, and the others have had time to. */

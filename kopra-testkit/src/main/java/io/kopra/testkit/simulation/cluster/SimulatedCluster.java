@@ -59,9 +59,14 @@ public final class SimulatedCluster {
         observers.removeObserver(observer);
     }
 
+    /** Starts the nodes, which stay empty. */
+    public void startProcesses() {
+        getMachines().forEach(Machine::startProcess);
+    }
+
     /** Starts the nodes and, as {@code kopra init} does, offers the shard map to empty ones until all are running. */
     public void startNodes() {
-        getMachines().forEach(Machine::startProcess);
+        startProcesses();
         long intervalNanos = settings.getLeaseNanos() / 10;
         for (int i = 0; i < START_TIMEOUT_LEASES * 10; i++) {
             for (Machine machine : getMachines()) {

@@ -57,6 +57,46 @@ class MailClientTest {
         }
     }
 
+    @Test
+    void listsEveryUnsignedIdAcrossPages(@TempDir Path directory) throws IOException {
+        List<Long> ids = List.of(0L, 1L, 2L, 3L, Long.MAX_VALUE, Long.MIN_VALUE, -3L, -2L, -1L);
+        try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
+            MailClient client = new MailClient(cluster.client.getAsyncClient(), SingleNodeCluster.TIMEOUT);
+            for (long id : ids) {
+                // Three events fill a page.
+                Event event = Event.newBuilder()
+                        .setEventId(id)
+                        .setTitle("x".repeat(400_000))
+                        .build();
+                Contact contact = Contact.newBuilder().setContactId(id).build();
+                client.runAction("alice", Actions.SAVE_EVENT, event)
+                        .join()
+                        .outcome()
+                        .requireCommitted();
+                client.runAction("alice", Actions.SAVE_CONTACT, contact)
+                        .join()
+                        .outcome()
+                        .requireCommitted();
+            }
+
+            for (int firstIndex = 0; firstIndex < ids.size(); firstIndex++) {
+                for (int limit : List.of(2, 6, 100)) {
+                    List<Long> expectedIds = ids.subList(firstIndex, Math.min(ids.size(), firstIndex + limit));
+                    assertThat(client.listContacts("alice", ids.get(firstIndex), limit)
+                                    .join()
+                                    .value())
+                            .extracting(Contact::getContactId)
+                            .isEqualTo(expectedIds);
+                    assertThat(client.listEvents("alice", ids.get(firstIndex), limit)
+                                    .join()
+                                    .value())
+                            .extracting(Event::getEventId)
+                            .isEqualTo(expectedIds);
+                }
+            }
+        }
+    }
+
     private static List<Long> readSequences(MailClient client, long afterSequence) {
         return client.readChanges("alice", afterSequence, 4).join().value().changes().stream()
                 .map(Change::getSequence)

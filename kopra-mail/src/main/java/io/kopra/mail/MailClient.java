@@ -13,7 +13,6 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.ReadRequest;
-import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.client.AsyncKopraClient;
 import io.kopra.client.CommitOutcome;
@@ -32,10 +31,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of a mail front end. Each read is one current read, which the user's home site answers locally. Thread-safe.
+ * The calls of a mail front end. Each read is one current read, which the user's home site answers locally; a list of
+ * over 1 MiB takes more. Thread-safe.
  *
  * <pre>{@code
  * MailClient mail = new MailClient(new AsyncKopraClient(config), Duration.ofSeconds(5));
@@ -108,8 +110,8 @@ public final class MailClient {
             String userId, int folderId, long beforeUid, int limit) {
         KeyRange range =
                 AccountKeys.createFolderKey(folderId).getRangeUntil(AccountKeys.createSummaryKey(folderId, beforeUid));
-        return scanValues(
-                userId, Scan.newBuilder().setRange(range).setLimit(limit).setIsReverse(true), MessageSummary.parser());
+        Scan scan = Scan.newBuilder().setRange(range).setIsReverse(true).build();
+        return scanValues(userId, List.of(scan), limit, MessageSummary.parser());
     }
 
     /** Reads the body of a message, which is empty if the message does not exist. */
@@ -117,16 +119,14 @@ public final class MailClient {
         return runQueries(userId, results -> results.get(0).getValue(), createGet(AccountKeys.createBodyKey(uid)));
     }
 
+    /** Lists up to {@code limit} contacts from {@code firstContactId}, in the order of their unsigned ids. */
     public CompletableFuture<ReadResult<List<Contact>>> listContacts(String userId, long firstContactId, int limit) {
-        KeyRange range =
-                AccountKeys.createContactKey(firstContactId).getRangeUntil(Key.fromElements(AccountKeys.CONTACTS + 1));
-        return scanValues(userId, Scan.newBuilder().setRange(range).setLimit(limit), Contact.parser());
+        return scanValues(userId, createIdScans(AccountKeys.CONTACTS, firstContactId), limit, Contact.parser());
     }
 
+    /** Lists up to {@code limit} events from {@code firstEventId}, in the order of their unsigned ids. */
     public CompletableFuture<ReadResult<List<Event>>> listEvents(String userId, long firstEventId, int limit) {
-        KeyRange range =
-                AccountKeys.createEventKey(firstEventId).getRangeUntil(Key.fromElements(AccountKeys.EVENTS + 1));
-        return scanValues(userId, Scan.newBuilder().setRange(range).setLimit(limit), Event.parser());
+        return scanValues(userId, createIdScans(AccountKeys.EVENTS, firstEventId), limit, Event.parser());
     }
 
     public CompletableFuture<ReadResult<ResponseCounts>> readResponseCounts(String calendarId) {
@@ -148,17 +148,26 @@ public final class MailClient {
         }
     }
 
-    private <T> CompletableFuture<ReadResult<List<T>>> scanValues(String groupId, Scan.Builder scan, Parser<T> parser) {
-        return runQueries(
-                groupId,
-                results -> {
-                    List<T> values = new ArrayList<>();
-                    for (Row row : results.get(0).getRowsList()) {
-                        values.add(parseValue(parser, row.getValue()));
-                    }
-                    return values;
-                },
-                Query.newBuilder().setScan(scan).build());
+    /** A key holds an id as a signed number, so the unsigned ids from 2^63 are stored before id 0. */
+    private static List<Scan> createIdScans(int table, long firstId) {
+        Key zeroKey = Key.fromElements(table, 0);
+        Key firstKey = Key.fromElements(table, firstId);
+        Stream<KeyRange> ranges = firstId < 0
+                ? Stream.of(firstKey.getRangeUntil(zeroKey))
+                : Stream.of(
+                        firstKey.getRangeUntil(Key.fromElements(table + 1)),
+                        Key.fromElements(table).getRangeUntil(zeroKey));
+        return ranges.map(range -> Scan.newBuilder().setRange(range).build()).toList();
+    }
+
+    private <T> CompletableFuture<ReadResult<List<T>>> scanValues(
+            String groupId, List<Scan> scans, int limit, Parser<T> parser) {
+        return RowListing.listRows(read -> client.executeRead(groupId, read, timeout), scans, limit)
+                .thenApply(rows -> new ReadResult<>(
+                        rows.position(),
+                        rows.value().stream()
+                                .map(row -> parseValue(parser, row.getValue()))
+                                .collect(Collectors.toCollection(ArrayList::new))));
     }
 
     /** Runs all queries in one request, at one position. */

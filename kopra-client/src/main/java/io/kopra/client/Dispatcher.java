@@ -261,7 +261,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
         Response response = operation.retryState.getResponse();
         // A watch that times out repeats the caller's position, which the group may not have reached.
         boolean isEchoed = operation.getRequest().hasWatch() && response.getChangesCount() == 0;
-        if (!response.hasError() && !isEchoed) {
+        if (!isEchoed) {
+            // A refusal has a committed position, or else 0.
             positions.recordPosition(operation.getRequest().getGroupId(), response.getPosition());
         }
         operation.completion.complete(operation.retryState);

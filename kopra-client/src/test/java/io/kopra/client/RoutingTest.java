@@ -247,6 +247,29 @@ class RoutingTest extends FakeClusterFixture {
         }
     }
 
+    @Test
+    void snapshotReadRequiresThePositionOfARefusal() {
+        long position = 0;
+        for (ErrorCode code :
+                List.of(ErrorCode.CONDITION_FAILED, ErrorCode.PROCEDURE_FAILED, ErrorCode.STALE_POSITION)) {
+            Response refusal =
+                    createError(code).toBuilder().setPosition(++position).build();
+            home.handler = request -> request.hasCommit() ? refusal : Response.getDefaultInstance();
+            commitEmptyWrite(TIMEOUT);
+            home.requests.clear();
+            client.executeRead(
+                    GROUP,
+                    ReadRequest.newBuilder()
+                            .setConsistency(Consistency.SNAPSHOT)
+                            .build(),
+                    TIMEOUT);
+
+            assertThat(home.requests.remove().getRead())
+                    .returns(Consistency.AT_LEAST, ReadRequest::getConsistency)
+                    .returns(position, ReadRequest::getPosition);
+        }
+    }
+
     private Server startGrpcServer() throws IOException {
         return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(new KopraGrpc.KopraImplBase() {

@@ -34,6 +34,9 @@ public final class RequestValidator {
     /** A request leaves this much of a wire message to its envelope. */
     private static final int ENVELOPE_BYTES = 2 << 20;
 
+    private static final int MAX_ENCODED_BYTES = Limits.MAX_WIRE_MESSAGE_BYTES - ENVELOPE_BYTES;
+    private static final int MAX_COPY_FIELD_BYTES = 64 << 10;
+
     private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
     private RequestValidator() {}
@@ -46,10 +49,28 @@ public final class RequestValidator {
             case WATCH -> validateWatch(request.getWatch());
             case OPERATION_NOT_SET -> throw createInvalidException("Request has no operation");
         }
-        checkLimit(
-                "Encoded request size in bytes",
-                request.getSerializedSize(),
-                Limits.MAX_WIRE_MESSAGE_BYTES - ENVELOPE_BYTES);
+        if (request.getSerializedSize() > MAX_ENCODED_BYTES) {
+            checkLimit(
+                    "Encoded request size in bytes", clearCopyFields(request).getSerializedSize(), MAX_ENCODED_BYTES);
+            checkLimit(
+                    "Encoded request size in bytes, with the fields that differ between copies",
+                    request.getSerializedSize(),
+                    MAX_ENCODED_BYTES + MAX_COPY_FIELD_BYTES);
+        }
+    }
+
+    /** A refusal is final for every copy of a commit, so it must not depend on a field that differs between them. */
+    private static Request clearCopyFields(Request request) {
+        Request.Builder builder =
+                request.toBuilder().clearRequestId().clearTimeoutMillis().clearSentNanos();
+        if (request.hasCommit()) {
+            builder.getCommitBuilder()
+                    .clearIsResend()
+                    .clearRequestsTurn()
+                    .clearTurnId()
+                    .clearRedirectingSite();
+        }
+        return builder.build();
     }
 
     public static void validateGroupId(String groupId) {

@@ -10,6 +10,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
@@ -31,6 +32,9 @@ final class RequestDecoder {
 
     /** Allows ten fields for each mutation of the largest transaction. */
     static final int MAX_FIELDS = 10 * Limits.MAX_MUTATIONS;
+
+    /** This many fields of a request's envelope do not count toward {@link #MAX_FIELDS}. */
+    private static final int MAX_COPY_FIELDS = 32;
 
     /** The mutations of a request with more fields stay encoded. */
     private static final int MAX_DECODED_FIELDS = 20_000;
@@ -64,6 +68,7 @@ final class RequestDecoder {
     private long requestId;
     private long sentNanos;
     private int fieldCount;
+    private int copyFieldCount;
 
     private RequestDecoder(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
@@ -177,7 +182,11 @@ final class RequestDecoder {
     private void countFields(CodedInputStream input, Descriptor type, int depth) throws IOException {
         Limits.checkLimit("The request's nesting depth", depth, MAX_DEPTH);
         for (int tag; (tag = input.readTag()) != 0; ) {
-            Limits.checkLimit("The request's field count", ++fieldCount, MAX_FIELDS);
+            fieldCount++;
+            if (copyFieldCount < MAX_COPY_FIELDS && isCopyField(type, WireFormat.getTagFieldNumber(tag))) {
+                copyFieldCount++;
+            }
+            Limits.checkLimit("The request's field count", fieldCount - copyFieldCount, MAX_FIELDS);
             FieldDescriptor field = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
                     ? type.findFieldByNumber(WireFormat.getTagFieldNumber(tag))
                     : null;
@@ -193,6 +202,15 @@ final class RequestDecoder {
                 skipField(input, tag);
             }
         }
+    }
+
+    /** Returns whether the field may differ between the copies of a commit, which must all get the same answer. */
+    private static boolean isCopyField(Descriptor type, int fieldNumber) {
+        if (type.equals(Request.getDescriptor())) {
+            return fieldNumber != Request.GROUP_ID_FIELD_NUMBER && fieldNumber != Request.COMMIT_FIELD_NUMBER;
+        }
+        FieldDescriptor field = type.equals(CommitRequest.getDescriptor()) ? type.findFieldByNumber(fieldNumber) : null;
+        return field != null && field.getType() != FieldDescriptor.Type.MESSAGE;
     }
 
     /** Refuses protobuf groups, which proto3 lacks and whose fields would go uncounted. */

@@ -2,6 +2,7 @@ package io.kopra.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
@@ -9,21 +10,28 @@ import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.RequestValidator;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Condition;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Step;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class RequestDecoderTest {
@@ -85,6 +93,63 @@ class RequestDecoderTest {
         assertThatThrownBy(() -> decodeCall(request)).hasMessageContaining("above the limit of 100000");
         writes.setMutations(0, Mutation.getDefaultInstance());
         assertThatThrownBy(() -> decodeCall(request)).hasMessageContaining("INVALID_REQUEST");
+    }
+
+    @Test
+    void fieldLimitGivesEveryCopyOfACommitTheSameAnswer() {
+        checkCopiesAgree(
+                RequestDecoder.MAX_FIELDS - 8,
+                stepCount -> {
+                    Request.Builder request = createCommitRequest();
+                    request.getCommitBuilder()
+                            .getConditionalWriteBuilder()
+                            .addAllSteps(Collections.nCopies(stepCount, Step.getDefaultInstance()));
+                    return request;
+                },
+                request -> RequestDecoder.readRequest(request.toByteString().newInput())
+                        .measureHeapBytes());
+    }
+
+    @Test
+    void sizeLimitGivesEveryCopyOfACommitTheSameAnswer() {
+        ByteString value = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
+        IntFunction<Request.Builder> requestFactory = lastValueBytes -> {
+            Request.Builder request = createCommitRequest();
+            for (int index = 0; index < 22; index++) {
+                request.getCommitBuilder()
+                        .getConditionalWriteBuilder()
+                        .addConditions(Condition.newBuilder()
+                                .setRowEquals(Row.newBuilder()
+                                        .setValue(index == 0 ? value.substring(0, lastValueBytes) : value)));
+            }
+            return request;
+        };
+        int excessBytes = requestFactory.apply(value.size()).build().getSerializedSize() - (22 << 20);
+        checkCopiesAgree(value.size() - excessBytes - 4, requestFactory, RequestValidator::validateRequest);
+    }
+
+    /** The limit must be within ten of {@code firstSize}. */
+    private static void checkCopiesAgree(
+            int firstSize, IntFunction<Request.Builder> requestFactory, Consumer<Request> limitCheck) {
+        List<Boolean> acceptances = new ArrayList<>();
+        for (int size = firstSize; size < firstSize + 10; size++) {
+            Request.Builder request = requestFactory.apply(size);
+            boolean isAccepted = catchThrowable(() -> limitCheck.accept(request.build())) == null;
+            request.setRequestId(Long.MAX_VALUE).setTimeoutMillis(60_000).setSentNanos(1);
+            request.getCommitBuilder().setIsResend(true).setRedirectingSite("site");
+            assertThat(catchThrowable(() -> limitCheck.accept(request.build())) == null)
+                    .as("the resend is accepted: size=%d", size)
+                    .isEqualTo(isAccepted);
+            acceptances.add(isAccepted);
+        }
+        assertThat(acceptances).startsWith(true).endsWith(false);
+    }
+
+    private static Request.Builder createCommitRequest() {
+        return Request.newBuilder()
+                .setGroupId("group")
+                .setCommit(CommitRequest.newBuilder()
+                        .setTransactionId(TransactionId.generateId(1).bytes()));
     }
 
     private static Call.Builder decodeCall(Request.Builder request) {

@@ -27,6 +27,8 @@ public final class WatchService {
     private static final long QUOTA_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
     private static final String NO_MAJORITY_MESSAGE = "The node cannot reach a majority of the group's voters";
+    private static final Response CATCHING_UP =
+            PendingCall.createErrorResponse(ErrorCode.UNAVAILABLE, "The replica is catching up");
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -69,15 +71,43 @@ public final class WatchService {
             CallTable.failWithoutMajority(call, voters);
             return;
         }
-        if (call.getRequest().getWatch().getAfterPosition() > localVoter.getClientPosition(replica)) {
-            // Either this replica lags, or the position is not one of this log.
-            currentReads.awaitCurrent(replica, voters, call, () -> startWatch(replica, voters, call));
-        } else {
+        WatchRequest request = call.getRequest().getWatch();
+        long position = localVoter.getClientPosition(replica);
+        if (request.getIsPositionsOnly() && request.getAfterPosition() <= position) {
             startWatch(replica, voters, call);
+            return;
+        }
+        // A replica that lags may lack after_position, or the deletion of the rows that it would deliver.
+        currentReads.awaitCurrent(replica, voters, call, () -> startWatch(replica, voters, call));
+        if (!call.isDone() && request.getAfterPosition() <= position) {
+            limitConfirmationTime(
+                    call,
+                    request.getAfterPosition() == position
+                            && !isBehind(replica, replica.getCommitPosition())
+                            && leases.hasProcessedLists(voters));
         }
     }
 
+    /** Answers a watch that still waits for a current replica after one lease duration, so that its client can move on. */
+    private void limitConfirmationTime(PendingCall call, boolean mayReportNoChange) {
+        long dueNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
+        Response response = CATCHING_UP;
+        if (mayReportNoChange) {
+            dueNanos = Math.min(
+                    dueNanos,
+                    call.getOrigin().deadlineNanos() - runtime.intervals().getTickNanos());
+            response = Response.newBuilder()
+                    .setPosition(call.getRequest().getWatch().getAfterPosition())
+                    .build();
+        }
+        Response dueResponse = response;
+        runtime.timers().scheduleAt(dueNanos, () -> call.sendResponse(dueResponse));
+    }
+
     private void startWatch(Replica replica, VoterSet voters, PendingCall call) {
+        if (call.isDone()) {
+            return;
+        }
         WatchRequest request = call.getRequest().getWatch();
         long afterPosition = request.getAfterPosition();
         long position = localVoter.getClientPosition(replica);
@@ -157,8 +187,6 @@ public final class WatchService {
 
     private static Consumer<Response> requireProgress(long afterPosition, Consumer<Response> onResponse) {
         return response -> onResponse.accept(
-                response.hasError() || response.getPosition() > afterPosition
-                        ? response
-                        : PendingCall.createErrorResponse(ErrorCode.UNAVAILABLE, "The replica is catching up"));
+                response.hasError() || response.getPosition() > afterPosition ? response : CATCHING_UP);
     }
 }

@@ -9,10 +9,16 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Change;
+import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which a watch at a witness could miss a change, or wait although it can no longer see changes. */
 class WatchScenarioTest {
@@ -56,6 +62,37 @@ class WatchScenarioTest {
         assertThat(watch.awaitResponse().getChangesList())
                 .extracting(Change::getPosition)
                 .containsExactly(position);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void watchThatStartsAfterADeletionGetsNoDeletedRow(boolean hasReplicaAppliedTheRow) {
+        if (hasReplicaAppliedTheRow) {
+            script.commitWrite(A);
+            script.runFor(LEASE_NANOS);
+        }
+        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == C);
+        if (!hasReplicaAppliedTheRow) {
+            script.commitWrite(A);
+        }
+        Request deletion = script.createRequest(GROUP_ID)
+                .setCommit(script.testbed
+                        .client()
+                        .createCommit(script.testbed.registry().allocateId())
+                        .setDeleteGroup(DeleteGroup.getDefaultInstance()))
+                .build();
+        script.awaitSuccesses(List.of(script.execute(A, deletion)));
+        heal.run();
+
+        Response response = script.submit(
+                        C,
+                        script.createRequest(GROUP_ID)
+                                .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                                .build())
+                .awaitResponse();
+
+        assertThat(response.getChangesList()).isEmpty();
+        assertThat(response.getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
     }
 
     private PendingResponse startWatch(int site) {

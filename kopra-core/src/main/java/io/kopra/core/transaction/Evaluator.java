@@ -192,8 +192,7 @@ public final class Evaluator {
             }
         }
         boolean changesGroup = entry.hasMutations() || (commit.hasSetPlacement() && !response.hasError());
-        // Another copy of a resend may still arrive, and must find this outcome instead of executing.
-        if (!changesGroup && !commit.getIsResend()) {
+        if (!changesGroup && !mayHaveOtherCopy(commit)) {
             return new Evaluation.Answer(
                     response.setPosition(context.getClientPosition()).build());
         }
@@ -209,8 +208,13 @@ public final class Evaluator {
                 : entry.buildAppend(recordedResponse);
     }
 
+    /** Returns whether another copy may still arrive, which must find this copy's outcome instead of executing. */
+    private static boolean mayHaveOtherCopy(CommitRequest commit) {
+        return commit.getIsResend() || new TransactionId(commit.getTransactionId()).isNamed();
+    }
+
     private static Evaluation refuseStaleCommit(CommitRequest commit, EvaluationContext context, RequestError error) {
-        if (!commit.getIsResend()
+        if (!mayHaveOtherCopy(commit)
                 || commit.getBasePosition() == 0
                 || commit.getBasePosition() > context.computeOffset()) {
             return createAnswer(context, error);

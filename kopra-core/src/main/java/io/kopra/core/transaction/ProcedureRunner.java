@@ -43,17 +43,16 @@ final class ProcedureRunner {
             result = procedure instanceof ControlledProcedure controlled
                     ? controlled.executeCall(transaction, call.getArgument(), control)
                     : procedure.execute(transaction, call.getArgument());
-        } catch (InvariantViolationError
-                | ProcedureAbortedException
-                | IsolationRequiredException
-                | ProcedureRefusedException exception) {
+        } catch (InvariantViolationError | ProcedureAbortedException | IsolationRequiredException exception) {
             rows.checkNoFailure();
             throw exception;
         } catch (Throwable failure) {
-            rows.checkNoFailure();
-            throw createRefusal(call.getName(), failure);
+            rows.checkReadsSucceeded(call.getName());
+            throw failure instanceof ProcedureRefusedException refusal
+                    ? refusal
+                    : createRefusal(call.getName(), failure);
         }
-        rows.checkNoFailure();
+        rows.checkReadsSucceeded(call.getName());
         if (result == null) {
             throw new KopraException(ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' returned null");
         }
@@ -77,10 +76,11 @@ final class ProcedureRunner {
         return new KopraException(code, "Procedure '" + procedureName + "' threw " + description);
     }
 
-    /** Remembers a failure of the store or a restart of the job, which the procedure may catch. */
+    /** Remembers a failure of the store, a restart of the job or an exceeded read limit, which the procedure may catch. */
     private static final class FailureRecordingReader implements RowReader {
         private final RowReader rows;
         private @Nullable Throwable storeFailure;
+        private @Nullable KopraException firstExceededLimit;
 
         FailureRecordingReader(RowReader rows) {
             this.rows = rows;
@@ -105,10 +105,19 @@ final class ProcedureRunner {
             }
         }
 
+        /** An outcome that follows from incomplete reads is discarded, as it is in a client and in a child process. */
+        void checkReadsSucceeded(String procedureName) {
+            checkNoFailure();
+            if (firstExceededLimit != null) {
+                throw createRefusal(procedureName, firstExceededLimit);
+            }
+        }
+
         private <T extends @Nullable Object> T recordFailure(Supplier<T> read) {
             try {
                 return read.get();
             } catch (KopraException exceededLimit) {
+                firstExceededLimit = firstExceededLimit == null ? exceededLimit : firstExceededLimit;
                 throw exceededLimit;
             } catch (StackOverflowError | OutOfMemoryError exhaustion) {
                 // A runaway procedure exhausts its stack or the heap at any call, this one included.

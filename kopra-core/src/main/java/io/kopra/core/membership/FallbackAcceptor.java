@@ -84,8 +84,9 @@ final class FallbackAcceptor {
         FallbackState savedState = state;
         batches.runAfterSync(() -> replicas.withReplica(ShardRecords.SYSTEM_GROUP_ID, replica -> {
             ReplicaImage image = new ReplicaImage(replica);
+            ShardMap current = topology.getShardMap();
             runtime.queryStore(
-                    snapshot -> describeLog(image, snapshot).setState(savedState),
+                    snapshot -> describeLog(image, snapshot, current).setState(savedState),
                     reply -> sendReply(proposerId, reply.build()));
         }));
     }
@@ -132,7 +133,7 @@ final class FallbackAcceptor {
     }
 
     /** Finds the latest map in the rows and the retained entries. Blocks. */
-    private static FallbackReply.Builder describeLog(ReplicaImage image, StoreSnapshot snapshot) {
+    private static FallbackReply.Builder describeLog(ReplicaImage image, StoreSnapshot snapshot, ShardMap current) {
         GroupHeader header = image.getHeader();
         ByteString value =
                 header.getLacksRows() ? null : image.getRows(snapshot).getValue(STORED_MAP_KEY);
@@ -148,8 +149,7 @@ final class FallbackAcceptor {
             }
         }
         return FallbackReply.newBuilder()
-                .setLoggedMap(StoredMessages.parseMessage(
-                        ShardMap.parser(), Objects.requireNonNullElse(value, ByteString.EMPTY)))
+                .setLoggedMap(MapStore.parseMap(Objects.requireNonNullElse(value, ByteString.EMPTY), current))
                 .setIsLoggedMapCommitted(isCommitted)
                 .setLogBallot(header.getAcceptedBallot());
     }

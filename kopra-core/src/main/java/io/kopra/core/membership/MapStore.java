@@ -1,6 +1,7 @@
 package io.kopra.core.membership;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
 import io.kopra.api.Mutations;
 import io.kopra.api.TransactionId;
@@ -19,7 +20,6 @@ import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.runtime.NodeRuntime;
@@ -61,7 +61,7 @@ final class MapStore {
             return;
         }
         submitRequest(createRead(), onFinished, response -> {
-            ShardMap stored = parseMap(response);
+            ShardMap stored = parseMap(response.getResults(0).getValue(), getShardMap());
             publishMap(stored);
             if (getShardMap().getVersion() < stored.getVersion()) {
                 // This node was not able to adopt it, and a change to its own map would fork the versions.
@@ -92,9 +92,17 @@ final class MapStore {
                         .addQueries(Query.newBuilder().setGet(MAP_KEY)));
     }
 
-    private static ShardMap parseMap(Response response) {
-        return StoredMessages.parseMessage(
-                ShardMap.parser(), response.getResults(0).getValue());
+    /**
+     * Returns version 0 unless {@code value} is a map of the cluster that {@code current} describes. Earlier releases let
+     * an admin put any value in the row, which the next change overwrites.
+     */
+    static ShardMap parseMap(ByteString value, ShardMap current) {
+        try {
+            ShardMap stored = ShardMap.parseFrom(value);
+            return stored.getClusterId().equals(current.getClusterId()) ? stored : ShardMap.getDefaultInstance();
+        } catch (InvalidProtocolBufferException _) {
+            return ShardMap.getDefaultInstance();
+        }
     }
 
     /** Changes the map on this node's own authority. It saves the result first, so a restart cannot reuse the version. */

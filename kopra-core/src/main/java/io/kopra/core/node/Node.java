@@ -164,6 +164,9 @@ public final class Node implements CallHandler {
         try {
             RequestValidator.validateRequest(request);
             Authorities.checkAccess(Authorities.getAuthority(call), request.getGroupId());
+            if (request.hasCommit()) {
+                Authorities.checkWritable(request.getGroupId());
+            }
         } catch (KopraException e) {
             onResponse.accept(createRefusal(request, e.getError()));
             return;

@@ -40,6 +40,8 @@ final class ActionExecutor {
     }
 
     ByteString executeMessage(QueueMessage message, String groupId, Authority authority, EntryBuilder entry) {
+        // An earlier release or a restore may have queued the message.
+        Authorities.checkWritable(groupId);
         return switch (message.getActionCase()) {
             case PROCEDURE_CALL -> callProcedure(message.getProcedureCall(), groupId, authority, entry);
             case CONDITIONAL_WRITE -> executeConditionalWrite(message.getConditionalWrite(), groupId, authority, entry);
@@ -97,6 +99,7 @@ final class ActionExecutor {
             entry.addMutation(userSpace, writes.getMutations(index));
         }
         for (int index = 0; index < writes.getMessagesCount(); index++) {
+            writes.getMessages(index).getReceiverGroupIdsList().forEach(Authorities::checkWritable);
             Outbox.enqueueMessage(writes.getMessages(index), index, authority, entry);
         }
         if (writes.getMutationsCount() > 0 || writes.getMessagesCount() > 0) {

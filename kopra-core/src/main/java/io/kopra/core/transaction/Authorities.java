@@ -34,6 +34,16 @@ public final class Authorities {
         }
     }
 
+    /** Throws {@code PERMISSION_DENIED} for a system group, which only the nodes write. */
+    public static void checkWritable(String groupId) {
+        if (groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
+            throw new KopraException(
+                    ErrorCode.PERMISSION_DENIED,
+                    "Group '%s' has the reserved prefix '%s', and only nodes write it"
+                            .formatted(groupId, Shards.SYSTEM_GROUP_PREFIX));
+        }
+    }
+
     /** Returns what both may do. Both have access to one group, so the shorter prefix starts the longer. */
     static Authority intersectAuthorities(Authority first, Authority second) {
         boolean isFirstNarrower =

@@ -20,8 +20,11 @@ import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.Shards;
 import io.kopra.api.Transaction;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ConditionalWriteResult;
 import io.kopra.api.proto.ErrorCode;
@@ -249,6 +252,82 @@ class EvaluatorTest {
                 .allMatch(commit -> Evaluator.isDeleteOnly(createCall(commit)));
         assertThat(List.of(createPut("a", "1"), createSend("", List.of("b")), createProcedureCommit("")))
                 .noneMatch(commit -> Evaluator.isDeleteOnly(createCall(commit)));
+    }
+
+    @Test
+    void repeatsTheFirstOutcomeOfANamedIdWhoseFirstCopyWroteNothing() {
+        for (String firstOutcome : List.of("refuse", "fail", "return")) {
+            TestGroup group = new TestGroup((transaction, argument) -> {
+                if (transaction.getValue(KEY) != null) {
+                    transaction.putValue(KEY, argument);
+                    return argument;
+                }
+                return switch (firstOutcome) {
+                    case "refuse" -> throw new ProcedureRefusedException("ABSENT", "The row is absent");
+                    case "fail" -> throw new IllegalStateException();
+                    default -> VALUE;
+                };
+            });
+            CommitRequest.Builder commit = createProcedureCommit("repeat")
+                    .setTransactionId(TransactionId.fromName("name").bytes());
+            Response firstResponse = group.submitCall(createCall(commit));
+            group.submitCall(createCall(createPut("key", "later")));
+
+            assertThat(group.submitCall(createCall(commit.setIsResend(true)))).isEqualTo(firstResponse);
+            assertThat(group.listUserRows()).containsExactly("key=later");
+        }
+    }
+
+    @Test
+    void refusesAProcedureThatCatchesTheReadLimit() {
+        for (boolean isRefusing : List.of(false, true)) {
+            TestGroup group = new TestGroup((transaction, argument) -> {
+                try {
+                    transaction.getValue(KEY);
+                } catch (KopraException _) {
+                    if (isRefusing) {
+                        throw new ProcedureRefusedException("ABSENT", "The row is absent");
+                    }
+                }
+                transaction.putValue(KEY, argument);
+                return argument;
+            });
+            group.readFailure = new KopraException(ErrorCode.LIMIT_EXCEEDED, "read limit");
+
+            assertThat(group.submitCall(createCall(createProcedureCommit("")))
+                            .getError()
+                            .getCode())
+                    .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+            assertThat(group.getPosition()).isZero();
+        }
+    }
+
+    @Test
+    void refusesAnAdminsMessageToASystemGroup() {
+        TestGroup group = new TestGroup();
+        Call send = createCall(createSend("", List.of(Shards.SYSTEM_GROUP_PREFIX + "map"))).toBuilder()
+                .setIsPrivileged(true)
+                .build();
+
+        assertThat(group.submitCall(send).getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+
+    @Test
+    void turnsAnEarlierMessageToASystemGroupIntoADeadLetter() {
+        TestGroup group = new TestGroup((transaction, argument) -> {
+            transaction.putValue(KEY, argument);
+            return argument;
+        });
+        Call.Builder delivery = createCall(Shards.SYSTEM_GROUP_PREFIX + "map", createCommit()).toBuilder();
+        delivery.getDeliveryBuilder()
+                .setSenderGroupId("sender")
+                .setMessage(createMessage("argument", List.of()))
+                .getSequenceBuilder()
+                .setPosition(1);
+
+        assertThat(group.submitCall(delivery.build()).hasError()).isFalse();
+        assertThat(group.listUserRows()).isEmpty();
+        assertThat(group.listStoredRows(RowSpace.DEAD_LETTERS)).hasSize(1);
     }
 
     private static ByteString recurseForever(Transaction transaction) {

@@ -21,6 +21,7 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
@@ -345,6 +346,20 @@ class CommitScenarioTest {
                 .awaitResponse();
         assertThat(Ledger.decodeCount(response)).isEqualTo(2);
         assertThat(response.getResultsList().getLast().getRowsCount()).isEqualTo(1);
+    }
+
+    @Test
+    void adminCannotWriteTheSystemGroup() {
+        Call write = Call.newBuilder()
+                .setRequest(script.createWrite(ShardRecords.SYSTEM_GROUP_ID))
+                .setIsPrivileged(true)
+                .build();
+        List<Response> responses = new ArrayList<>();
+
+        script.getMachine(A).submitCall(write, responses::add);
+        script.runUntil(() -> !responses.isEmpty());
+
+        assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
     }
 
     private void sendMessage() {

@@ -3,11 +3,14 @@ package io.kopra.backup.repository;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.kopra.api.Limits;
 import io.kopra.backup.storage.BackupException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.zip.CRC32C;
 
 /** Stores a message as one Zstandard frame with a checksum. */
@@ -37,8 +40,16 @@ final class Frames {
             if (sizeBytes < 0 || sizeBytes > MAX_MESSAGE_BYTES) {
                 throw BackupException.createDamageException(location, "the frame header is invalid");
             }
-            return parser.parseFrom(Zstd.decompress(frame, (int) sizeBytes));
-        } catch (ZstdException | InvalidProtocolBufferException exception) {
+            // The size is not verified before the end of the frame, so the buffer grows with the content instead.
+            try (InputStream content = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(frame))) {
+                byte[] message = content.readNBytes((int) sizeBytes + 1);
+                if (message.length != sizeBytes) {
+                    throw BackupException.createDamageException(
+                            location, "the content does not have the header's size");
+                }
+                return parser.parseFrom(message);
+            }
+        } catch (ZstdException | IOException exception) {
             throw BackupException.createDamageException(location, String.valueOf(exception.getMessage()));
         }
     }

@@ -61,13 +61,11 @@ final class MapPlanner {
         }
     }
 
-    /** Admits empty nodes, unless giving up the old member's disk, which may yet return, would lose a majority. */
+    /** Admits empty nodes. That gives up the old member's disk, which may only be unmounted. */
     private void admitNodes() {
         for (Member member : editor.listMembers()) {
             Long token = observations.admissionTokens().get(member.getMemberId());
-            if (token != null
-                    && ShardRecords.listShardsLosingMajority(editor.buildMap(), Set.of(member.getMemberId()))
-                            .isEmpty()) {
+            if (token != null && canRebuildWithout(Set.of(member.getMemberId()))) {
                 boolean isRetiring =
                         member.getState() == MemberState.DRAINING || member.getState() == MemberState.LEAVING;
                 editor.replaceLostMember(
@@ -77,6 +75,16 @@ final class MapPlanner {
                                 .setState(isRetiring ? member.getState() : MemberState.ACTIVE));
             }
         }
+    }
+
+    /** Returns whether each shard that {@code memberIds} hold has a majority of other sources that answer. */
+    private boolean canRebuildWithout(Set<Integer> memberIds) {
+        return IntStream.range(0, shardMap.getShardsCount())
+                .mapToObj(editor::getShard)
+                .filter(shard -> ShardRecords.countSources(shard, memberIds::contains) > 0)
+                .allMatch(shard ->
+                        ShardRecords.countSources(shard, id -> !memberIds.contains(id) && observations.isLive(id))
+                                >= ShardRecords.getMajority(shard));
     }
 
     /** Leaders drop the votes of an earlier epoch, among them those that a starting member's disk may have lost. */

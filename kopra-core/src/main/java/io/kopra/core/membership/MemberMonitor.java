@@ -32,6 +32,10 @@ final class MemberMonitor {
         long silentSinceNanos = Long.MAX_VALUE;
 
         long admissionToken;
+
+        /** An empty node repeats its request, so one that it has not repeated by this time is from a stopped process. */
+        long admissionExpiryNanos;
+
         long epochToken;
     }
 
@@ -57,10 +61,14 @@ final class MemberMonitor {
         long retryNanos = runtime.intervals().getRetryNanos();
         long idleNanos = Math.min(IDLE_PROBE_LEASES * runtime.intervals().leaseNanos(), getReplacementNanos() / 4);
         views.keySet().removeIf(memberId -> topology.findMember(memberId) == null);
+        views.values().stream()
+                .filter(view -> nowNanos >= view.admissionExpiryNanos)
+                .forEach(view -> view.admissionToken = 0);
+        boolean hasApplicant = views.values().stream().anyMatch(view -> view.admissionToken != 0);
         boolean hasProbed = false;
         for (Member member : topology.getShardMap().getMembersList()) {
             MemberView view = getView(member.getMemberId());
-            boolean isUrgent = !isSettled || view.silentSinceNanos != Long.MAX_VALUE;
+            boolean isUrgent = !isSettled || hasApplicant || view.silentSinceNanos != Long.MAX_VALUE;
             if (view.lastProbeNanos == 0 || nowNanos - view.lastProbeNanos >= (isUrgent ? retryNanos : idleNanos)) {
                 hasProbed = true;
                 view.lastProbeNanos = nowNanos;
@@ -86,7 +94,16 @@ final class MemberMonitor {
 
     void handleAdmissionRequest(AdmissionRequest request) {
         MemberView view = getView(request.getReplacedMemberId());
+        if (view.admissionToken != request.getToken()) {
+            // The fault that emptied this node may also have stopped a member that has just reported.
+            views.values().forEach(other -> {
+                other.liveUntilNanos = 0;
+                other.lastProbeNanos = 0;
+            });
+        }
         view.admissionToken = request.getToken();
+        view.admissionExpiryNanos =
+                runtime.getNowNanos() + LIVE_LEASES * runtime.intervals().leaseNanos();
         view.liveUntilNanos = 0;
     }
 

@@ -56,7 +56,8 @@ public final class JoinRequester {
         int shardCount = ShardRecords.listShardsLosingMajority(shardMap, Set.of(member.getMemberId()))
                 .size();
         return shardCount == 0
-                ? "It waits for a majority of the system shard to admit it as a new member"
+                ? "It waits to be admitted as a new member, which needs a running majority of the system shard, and of"
+                        + " each of its own shards without it. Start the nodes that are down, or restore its old data"
                 : "%d shards have no majority without its old data; restore that, or run `kopra node recover`"
                         .formatted(shardCount);
     }

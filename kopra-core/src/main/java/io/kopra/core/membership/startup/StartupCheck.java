@@ -301,7 +301,7 @@ public final class StartupCheck {
     }
 
     private void passIfComplete() {
-        if (isFinished) {
+        if (isFinished || hasUnrecoverableLoss) {
             return;
         }
         if (isAwaitingNewPeers()

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
@@ -87,7 +88,17 @@ public final class ChangeLog {
                 & ~recipients.readerSites()
                 & ~recipients.successorSites();
         accept.replica = replica;
-        return appendAccept(accept, batches.getSyncedSequence(), runtime.getNowNanos());
+        return appendSyncedAccept(accept);
+    }
+
+    /** Must be called from a sync action. */
+    private long appendSyncedAccept(RecentAccept accept) {
+        long sequence = batches.getSyncedSequence();
+        if (sequence <= getListedSequence()) {
+            throw new InvariantViolationError("Group %s is listed in batch %d, which a cursor may have passed"
+                    .formatted(accept.groupId, sequence));
+        }
+        return appendAccept(accept, sequence, runtime.getNowNanos());
     }
 
     private long appendAccept(RecentAccept accept, long sequence, long loggedNanos) {
@@ -152,7 +163,7 @@ public final class ChangeLog {
                 logEnd.getPosition(),
                 RecipientSites.EVERY_PEER);
         accept.exemptSites = heldSites;
-        batches.runAfterLazySync(() -> appendAccept(accept, batches.getSyncedSequence(), runtime.getNowNanos()));
+        batches.runAfterLazySync(() -> appendSyncedAccept(accept));
     }
 
     /** Returns whether everything that batches through {@code sequence} had to list is in the stored lists. */
@@ -163,7 +174,7 @@ public final class ChangeLog {
     /** Returns the first WAL batch from which recovery must rebuild the recent accepts. */
     public long getNeededSequence() {
         RecentAccept oldest = recentAccepts.peekFirst();
-        return oldest == null ? batches.getSyncedSequence() + 1 : oldest.sequence;
+        return oldest == null ? getListedSequence() + 1 : oldest.sequence;
     }
 
     /** Returns the sequence through which every accept is stored or needs no listing. */
@@ -171,8 +182,17 @@ public final class ChangeLog {
         return settledSequence;
     }
 
+    /** Returns the highest cursor: every accept through this sequence has been listed, and no later one will have it. */
     long getLastSequence() {
-        return lastSequence;
+        return Math.min(lastSequence, getListedSequence());
+    }
+
+    /**
+     * Returns the last batch that can list no more accepts. A batch lists them in several sync actions, and a caller may
+     * run between two of those. They have all run once the batch is written, or the next one is synced.
+     */
+    private long getListedSequence() {
+        return Math.max(batches.getWrittenSequence(), batches.getSyncedSequence() - 1);
     }
 
     /** Settles the accepts that every connected peer holds, or that are older than the settle time. Called once per tick. */
@@ -221,7 +241,7 @@ public final class ChangeLog {
                 return accept.sequence - 1;
             }
         }
-        return lastSequence;
+        return getLastSequence();
     }
 
     private boolean isMissedByConnectedPeer(RecentAccept accept) {

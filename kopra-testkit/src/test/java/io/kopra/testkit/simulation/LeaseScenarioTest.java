@@ -13,10 +13,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.Request;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.ListedChange;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.wire.Accepted;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -109,6 +113,51 @@ class LeaseScenarioTest {
         healMessages.run();
 
         assertThat(read.awaitResponse().getPosition()).isGreaterThanOrEqualTo(position);
+    }
+
+    @Test
+    void leaseReplyBetweenTwoVotesOfOneBatchSkipsNeither() {
+        script.createGroups(List.of("other"));
+        script.makeReader(GROUP_ID, B);
+        List<Frame> requests = new ArrayList<>();
+        List<ListedChange> listedChanges = new ArrayList<>();
+        Runnable stopRecording = script.addRule(transmission -> {
+            List<Integer> sites = List.of(
+                    transmission.getSender().getSite(),
+                    transmission.getReceiver().getSite());
+            for (NodeMessage message : transmission.getFrame().getNodeMessagesList()) {
+                if (message.hasLeaseRequest() && sites.equals(List.of(B, C))) {
+                    requests.add(transmission.getFrame());
+                } else if (sites.equals(List.of(C, B))) {
+                    listedChanges.addAll(message.getLeaseReply().getChanges().getChangesList());
+                }
+            }
+        });
+        script.runUntil(() -> !requests.isEmpty());
+        // A request with a new term is answered after the sync of the open batch, in the order of its arrival.
+        Frame.Builder request = requests.getFirst().toBuilder();
+        request.getNodeMessagesBuilderList().stream()
+                .filter(NodeMessage.Builder::hasLeaseRequest)
+                .forEach(message -> message.getLeaseRequestBuilder()
+                        .getTermsBuilder()
+                        .addRangesBuilder()
+                        .setShardCount(4)
+                        .addAllTerms(List.of(0, 0, 0, 0, Ballots.computeSiteTerm(E, E, 1))));
+        script.runFor(ROUND_TRIP_NANOS);
+        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == B || sent.senderSite() == B);
+
+        Runnable resume = script.getHardware(C).pause.addHold();
+        script.submit(A, script.createWrite("other"));
+        script.runFor(ROUND_TRIP_NANOS * 2 / 3);
+        script.getMachine(C).deliverFrame(request.build());
+        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS * 2 / 3);
+        resume.run();
+        script.runFor(LEASE_NANOS / 3);
+
+        assertThat(listedChanges).extracting(ListedChange::getGroupId).contains(GROUP_ID);
+        List.of(heal, stopRecording).forEach(Runnable::run);
+        script.awaitSuccesses(List.of(write));
     }
 
     @Test

@@ -20,21 +20,19 @@ public final class CatchUpQueries {
     private final NodeRuntime runtime;
     private final Messenger messenger;
     private final Map<Long, Query> queriesById = new LinkedHashMap<>();
-    private long lastQueryId;
 
     public CatchUpQueries(NodeRuntime runtime, Messenger messenger) {
         this.runtime = runtime;
         this.messenger = messenger;
-        // A reply has only positions, so it must match no query of another process. A rollback repeats incarnations.
-        lastQueryId = runtime.environment().random().nextLong();
     }
 
     /** Calls {@code onReply} once: with null if the peer becomes unresponsive or takes more than a lease duration. */
     void sendQuery(Peer peer, CatchUpMessage.Builder query, Consumer<@Nullable CatchUpMessage> onReply) {
+        long queryId = runtime.requestIds().allocateId();
         queriesById.put(
-                ++lastQueryId,
+                queryId,
                 new Query(peer, runtime.getNowNanos() + runtime.intervals().leaseNanos(), onReply));
-        sendMessage(peer, query.setQueryId(lastQueryId).build());
+        sendMessage(peer, query.setQueryId(queryId).build());
     }
 
     void sendMessage(Peer peer, CatchUpMessage message) {

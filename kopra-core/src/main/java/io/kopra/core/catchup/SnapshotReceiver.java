@@ -75,7 +75,6 @@ public final class SnapshotReceiver {
     private final Retention retention;
     private final BulkPacer pacer;
     private final ActiveGroups<Transfer> transfers = new ActiveGroups<>();
-    private long lastTransferId;
     private int largeTransferCount;
 
     public SnapshotReceiver(
@@ -95,7 +94,6 @@ public final class SnapshotReceiver {
         this.learner = learner;
         this.retention = retention;
         this.pacer = pacer;
-        lastTransferId = (long) localVoter.incarnation() << 40;
         replicaLog.addCommitListener(this::bufferEntry);
     }
 
@@ -105,7 +103,7 @@ public final class SnapshotReceiver {
 
     void startTransfer(Replica replica) {
         if (findTransfer(replica) == null && replica.needsRows()) {
-            Transfer transfer = new Transfer(++lastTransferId, replica.getCommitPosition());
+            Transfer transfer = new Transfer(runtime.requestIds().allocateId(), replica.getCommitPosition());
             transfers.putState(replica, transfer);
             requestChunk(replica, transfer);
         }

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class Messenger {
     private final Topology topology;
     private final Supplier<Frame.Builder> headerFactory;
     private final LongSupplier syncedSequence;
+    private final IntToLongFunction admittedRunId;
     private final Map<Lane, Map<Integer, Channel>> channels = new EnumMap<>(Lane.class);
     private final List<Channel> queuedChannels = new ArrayList<>();
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
@@ -72,16 +74,19 @@ public final class Messenger {
     /**
      * @param headerFactory returns a frame with the fields that describe the sender
      * @param syncedSequence read when a frame is sent, so that it covers every vote in the frame
+     * @param admittedRunId returns {@link Frame#getReceiverRunId} for the member id of a peer
      */
     public Messenger(
             NodeRuntime runtime,
             Topology topology,
             Supplier<Frame.Builder> headerFactory,
-            LongSupplier syncedSequence) {
+            LongSupplier syncedSequence,
+            IntToLongFunction admittedRunId) {
         this.runtime = runtime;
         this.topology = topology;
         this.headerFactory = headerFactory;
         this.syncedSequence = syncedSequence;
+        this.admittedRunId = admittedRunId;
         for (Lane lane : Lane.values()) {
             channels.put(lane, new HashMap<>());
         }
@@ -210,6 +215,8 @@ public final class Messenger {
         }
         Peer relay = findRelay(channel.memberId);
         frame.setReceiverMemberId(channel.memberId)
+                .setReceiverRunId(
+                        topology.findPeer(channel.memberId) == null ? 0 : admittedRunId.applyAsLong(channel.memberId))
                 .setReplicaMessages(replicaMessages)
                 .setBatchNotices(batchNotices)
                 .setIsBulk(channel.lane == Lane.BULK)

@@ -50,6 +50,12 @@ public final class PeerRecords {
         return record == null ? 0 : record.getIncarnation();
     }
 
+    /** Returns the id of the incarnation that {@link #getIncarnation} returns, or 0. */
+    public long getRunId(int memberId) {
+        PeerRecord.Builder record = records.get(memberId);
+        return record == null ? 0 : record.getRunId();
+    }
+
     /** Notes that the marks for the peer's changes through {@code cursor} are in the WAL, or in its open batch. */
     void advanceCursor(int memberId, long cursor) {
         PeerRecord.Builder record = getBuilder(memberId);

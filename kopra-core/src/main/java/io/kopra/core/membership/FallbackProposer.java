@@ -9,6 +9,7 @@ import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.membership.copy.ShardCopier;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.FallbackReply;
 import io.kopra.core.proto.FallbackRequest;
 import io.kopra.core.proto.FallbackState;
@@ -79,8 +80,15 @@ final class FallbackProposer {
             scheduleAttempt();
             startPhase(FallbackRequest.newBuilder()
                     .setEpoch(getSystemShard().getEpoch())
-                    .setBallot(localVoter.createBallot(++highestRound, 0)));
+                    .setBallot(createBallot()));
         }
+    }
+
+    /** A source need not be a peer, and then detects no repeated incarnation. A random one makes the ballot unique. */
+    private Ballot createBallot() {
+        return localVoter.createBallot(++highestRound, 0).toBuilder()
+                .setIncarnation(runtime.environment().random().nextInt(1, Integer.MAX_VALUE))
+                .build();
     }
 
     /** The delay is random, so that proposers rarely compete. */

@@ -109,7 +109,6 @@ public final class Membership {
         source = new CopySource(
                 runtime,
                 topology,
-                localVoter,
                 batches,
                 replicas,
                 replicaLog,

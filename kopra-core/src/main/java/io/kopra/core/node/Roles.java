@@ -250,7 +250,7 @@ final class Roles {
                 new UploadCollector(runtime, localVoter, replicas, this::submitCall));
         deadLetters = new DeadLetterCounts(runtime, topology, replicas);
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
-        forwarder = new Forwarder(runtime, topology, localVoter, messenger, clocks);
+        forwarder = new Forwarder(runtime, topology, messenger, clocks);
         currentReads = new CurrentReads(
                 runtime, localVoter, messenger, groupMessenger, replicas, replicaLog, leases, replicator, repairer);
         placementPolicy = new PlacementPolicy(runtime, topology, leases);

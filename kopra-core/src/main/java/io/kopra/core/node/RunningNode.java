@@ -84,7 +84,9 @@ final class RunningNode implements Membership.Host {
                 procedureNames,
                 runtime.getNowNanos());
         int incarnation = nodeRecord.getIncarnation();
-        messenger = new Messenger(runtime, topology, this::createFrame, batches::getSyncedVoteSequence);
+        peerRecords = new PeerRecords(batches, topology, nodeRecord);
+        messenger = new Messenger(
+                runtime, topology, this::createFrame, batches::getSyncedVoteSequence, peerRecords::getRunId);
         detector = new FailureDetector(
                 runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
         replicas = new ReplicaCache(runtime, topology, batches, recovered);
@@ -93,7 +95,6 @@ final class RunningNode implements Membership.Host {
         localVoter = new LocalVoter(topology, terms, incarnation);
         GroupMessenger groupMessenger = new GroupMessenger(localVoter, messenger);
         clocks = new ClusterClocks(runtime, topology, messenger, incarnation);
-        peerRecords = new PeerRecords(batches, topology, nodeRecord);
         // The first incarnation of a member has granted nothing, unless its disk has lost an earlier one.
         boolean isFirstRun = incarnation == 1 && !nodeRecord.hasResyncBaseline();
         roles = new Roles(
@@ -295,7 +296,7 @@ final class RunningNode implements Membership.Host {
         }
         Peer peer = topology.findPeer(sender.getMemberId());
         roles.grantor.recordAdoptedMap(sender.getMemberId(), frame.getShardMapVersion());
-        if (peer != null && !rollbackGuard.admitFrame(frame)) {
+        if ((peer != null && !rollbackGuard.admitFrame(frame)) || !isForOwnRun(frame)) {
             return;
         }
         if (peer != null) {
@@ -314,6 +315,14 @@ final class RunningNode implements Membership.Host {
             }
         }
         submitBatchIfFull();
+    }
+
+    /** Ballots, lease replies and probes name an incarnation, which is unique only among the runs on this disk. */
+    private boolean isForOwnRun(Frame frame) {
+        long receiverRunId = frame.getReceiverRunId();
+        return receiverRunId == runId
+                || receiverRunId == 0
+                || nodeRecord.getRunsList().stream().anyMatch(run -> run.getRunId() == receiverRunId);
     }
 
     private void receiveHandshake(Frame frame, Handshake handshake) {

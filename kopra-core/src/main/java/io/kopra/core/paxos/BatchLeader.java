@@ -102,8 +102,6 @@ public final class BatchLeader {
     private long fillingSequence;
 
     /** Starts at a random value, so that no two processes use the same id. */
-    private long lastBatchId;
-
     BatchLeader(
             NodeRuntime runtime,
             GroupMessenger groupMessenger,
@@ -126,7 +124,6 @@ public final class BatchLeader {
         this.window = window;
         this.skipping = skipping;
         this.fallback = fallback;
-        lastBatchId = runtime.environment().random().nextLong(1L << 62);
     }
 
     /** Returns whether the group's tail, if it has one, is in batches that leave out exactly {@code skippedSites}. */
@@ -166,7 +163,11 @@ public final class BatchLeader {
 
     private SentBatch startBatch(Recipients recipients, Placement placement) {
         ProposalBatch proposals = new ProposalBatch(
-                ++lastBatchId, recipients.voters(), recipients.sites(), localVoter.getSite(), runtime.getNowNanos());
+                runtime.requestIds().allocateId(),
+                recipients.voters(),
+                recipients.sites(),
+                localVoter.getSite(),
+                runtime.getNowNanos());
         SentBatch batch = new SentBatch(proposals, recipients, placement);
         sentBatches.put(proposals.id, batch);
         fillingBatches.add(batch);

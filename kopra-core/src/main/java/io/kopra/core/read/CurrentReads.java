@@ -72,7 +72,6 @@ public final class CurrentReads {
     private final Repairer repairer;
     private final ActiveGroups<List<Waiter>> waitersByGroup = new ActiveGroups<>();
     private final Map<Long, Waiter> waitersByQuery = new HashMap<>();
-    private long lastQueryId;
 
     public CurrentReads(
             NodeRuntime runtime,
@@ -93,7 +92,6 @@ public final class CurrentReads {
         this.leases = leases;
         this.replicator = replicator;
         this.repairer = repairer;
-        lastQueryId = (long) localVoter.incarnation() << 40;
     }
 
     /** Returns whether the replica may take the barrier for {@code call} from its own log and mark. */
@@ -187,7 +185,7 @@ public final class CurrentReads {
         waitersByQuery.remove(waiter.queryId);
         waiter.localPlacement = null;
         waiter.barrier = Mark.getDefaultInstance();
-        waiter.queryId = ++lastQueryId;
+        waiter.queryId = runtime.requestIds().allocateId();
         waiter.queryEpoch = voters.getEpoch();
         waiter.repliedSites = 0;
         waitersByQuery.put(waiter.queryId, waiter);

@@ -17,7 +17,6 @@ import io.kopra.core.proto.ForwardedCall;
 import io.kopra.core.proto.ForwardedResponse;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
-import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
@@ -48,16 +47,13 @@ public final class Forwarder {
     private final Map<Integer, Long> unresponsiveUntilNanos = new HashMap<>();
 
     private final AbandonedCalls abandonedCalls;
-    private long lastForwardId;
 
-    public Forwarder(
-            NodeRuntime runtime, Topology topology, LocalVoter localVoter, Messenger messenger, ClusterClocks clocks) {
+    public Forwarder(NodeRuntime runtime, Topology topology, Messenger messenger, ClusterClocks clocks) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;
         this.clocks = clocks;
         abandonedCalls = new AbandonedCalls(runtime);
-        lastForwardId = (long) localVoter.incarnation() << 40;
     }
 
     /** Passes {@code call} to the voter of {@code site}, which will not pass it back here. */
@@ -114,15 +110,16 @@ public final class Forwarder {
         long timeoutNanos = Math.min(call.getOrigin().deadlineNanos() - nowNanos, maxNanos);
         call.setMayTakeEffect(call.isWrite());
         call.enterStage(CallStage.FORWARDED);
+        long forwardId = runtime.requestIds().allocateId();
         forwards.put(
-                ++lastForwardId,
+                forwardId,
                 new Forward(
                         call,
                         memberId,
                         nowNanos + timeoutNanos + runtime.intervals().getRetryNanos(),
                         hasFallback(call, memberId)));
         ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
-                .setForwardId(lastForwardId)
+                .setForwardId(forwardId)
                 .setCall(call.getCall())
                 .setTimeoutMillis(Math.clamp(timeoutNanos / 1_000_000, 0, Integer.MAX_VALUE))
                 .setOriginSite(call.getOrigin().site())

@@ -8,14 +8,20 @@ import java.util.function.Function;
 
 /** The settings and resources of a node, which exist before it knows its cluster. */
 public record NodeRuntime(
-        NodeSettings settings, Environment environment, Intervals intervals, Timers timers, EventCounts events) {
+        NodeSettings settings,
+        Environment environment,
+        Intervals intervals,
+        Timers timers,
+        EventCounts events,
+        RequestIds requestIds) {
     public NodeRuntime(NodeSettings settings, Environment environment) {
         this(
                 settings,
                 environment,
                 Intervals.fromTiming(settings.timing()),
                 new Timers(environment.clock()),
-                new EventCounts());
+                new EventCounts(),
+                new RequestIds(environment.random()));
     }
 
     public long getNowNanos() {

@@ -22,7 +22,6 @@ import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
 import io.kopra.core.replica.BatchWriter;
-import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaCodec;
@@ -31,6 +30,7 @@ import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.RequestIds;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -83,12 +83,9 @@ public final class CopySource {
     private final HeaderCheckpoints checkpoints;
     private final ResyncSummaries summaries;
 
-    private long lastStreamId;
-
     public CopySource(
             NodeRuntime runtime,
             Topology topology,
-            LocalVoter localVoter,
             BatchWriter batches,
             ReplicaCache replicas,
             ReplicaLog replicaLog,
@@ -106,7 +103,6 @@ public final class CopySource {
         this.maxLeaseNanos = maxLeaseNanos;
         checkpoints = new HeaderCheckpoints(topology, replicas);
         summaries = new ResyncSummaries(runtime, topology, terms, sender, checkpoints, summaryFactory);
-        lastStreamId = (long) localVoter.incarnation() << 40;
     }
 
     public void handleSummaryRequest(int memberId, ResyncScope scope) {
@@ -199,13 +195,14 @@ public final class CopySource {
     private void pullGroups(StreamKey key, CopyRequest request) {
         PullGroups pull = request.getPullGroups();
         OpenStream stream = streams.get(key);
-        if (stream != null && stream.requestId < request.getRequestId() && !stream.isReading) {
+        if (stream != null && RequestIds.supersedesId(request.getRequestId(), stream.requestId) && !stream.isReading) {
             streams.remove(key);
             stream.records.close();
             stream = null;
         }
         if (stream == null && pull.getChunkIndex() == 0 && streams.size() < MAX_STREAMS) {
-            stream = new OpenStream(request.getRequestId(), ++lastStreamId, openStream(key.shard(), pull));
+            stream = new OpenStream(
+                    request.getRequestId(), runtime.requestIds().allocateId(), openStream(key.shard(), pull));
             streams.put(key, stream);
         }
         if (stream == null

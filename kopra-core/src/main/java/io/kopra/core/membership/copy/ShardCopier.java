@@ -76,7 +76,6 @@ public final class ShardCopier {
 
     private final Set<Integer> silentSourceIds = new HashSet<>();
     private final Multiset<Integer> streamSourceIds = HashMultiset.create();
-    private long lastRequestId;
 
     public ShardCopier(
             NodeRuntime runtime,
@@ -102,7 +101,6 @@ public final class ShardCopier {
         this.sender = sender;
         this.changeLog = changeLog;
         this.pacer = pacer;
-        lastRequestId = (long) localVoter.incarnation() << 40;
         copiedJoinEpochs.putAll(recoveredJoinEpochs);
     }
 
@@ -274,7 +272,7 @@ public final class ShardCopier {
     }
 
     long createRequestId() {
-        return ++lastRequestId;
+        return runtime.requestIds().allocateId();
     }
 
     ChangeLog getChangeLog() {

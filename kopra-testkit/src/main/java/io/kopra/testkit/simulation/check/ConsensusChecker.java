@@ -9,6 +9,7 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
@@ -295,6 +296,13 @@ final class ConsensusChecker {
                         .replaceAll((_, position) -> voter.computeHeldPosition(ballot, position));
             }
         });
+    }
+
+    /** Returns whether the member durably holds or has marked {@code accept}, or has promised a higher ballot. */
+    boolean isHeld(int memberId, Mark accept) {
+        VoterImage voter = getVoter(memberId);
+        return voter.coversPosition(accept.getBallot(), accept.getPosition())
+                || BALLOT_ORDER.compare(voter.promisedBallot, accept.getBallot()) > 0;
     }
 
     void recordAlteredRows(int memberId) {

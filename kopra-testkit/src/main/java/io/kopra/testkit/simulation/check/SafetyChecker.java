@@ -3,15 +3,18 @@ package io.kopra.testkit.simulation.check;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.CommitOutcome;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Route;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.RecordCodec;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
@@ -43,6 +46,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final NoticeExpander expander;
     private final ActionRegistry registry;
     private final TermChecker termChecker = new TermChecker();
+    private final RequestIdChecker requestIdChecker = new RequestIdChecker();
+    private final ChangeListChecker changeListChecker = new ChangeListChecker(
+            this::getLatestRecord,
+            (memberId, groupId, accept) -> getChecks(groupId).consensus.isHeld(memberId, accept));
     private final QueueChecker queueChecker = new QueueChecker();
     private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
@@ -70,6 +77,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             consensus.saveImage(memberId, sequence);
             consensus.checkDurableRecord(memberId, record);
             if (record.hasAccepted()) {
+                changeListChecker.recordDurableAccept(memberId, sequence, record.getGroupId(), record.getAccepted());
                 termChecker.checkAccept(
                         memberId,
                         Shards.computeShard(record.getGroupId(), epochsByShard.size()),
@@ -117,8 +125,22 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             frame.getNodeMessagesList()
                     .forEach(message -> termChecker.checkReportedTerms(
                             frame.getSenderMemberId(), message.getLeaseReply().getTerms()));
-            for (ReplicaMessage message : expander.listMessages(frame)) {
+            List<ReplicaMessage> messages = expander.listMessages(frame);
+            requestIdChecker.checkFrame(frame, messages);
+            for (ReplicaMessage message : messages) {
                 getChecks(message.groupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
+            }
+            frame.getNodeMessagesList().stream()
+                    .filter(NodeMessage::hasLeaseReply)
+                    .forEach(message -> changeListChecker.checkReply(frame, message.getLeaseReply()));
+        }
+    }
+
+    @Override
+    public void onFrameDelivered(Machine receiver, Frame frame) {
+        for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
+            if (message instanceof Accept accept && frame.getRoute() != Route.TO_RELAY) {
+                changeListChecker.recordDeliveredAccept(frame.getReceiverMemberId(), accept);
             }
         }
     }
@@ -156,6 +178,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     @Override
     public void onProcessStopped(Machine machine) {
         grantTracker.recordStop(machine);
+        changeListChecker.recordStop(machine.getData().getMemberId());
         pendingCalls.values().removeIf(call -> call.machine.equals(machine));
     }
 
@@ -225,6 +248,12 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 call.machine,
                 requestId,
                 call.request.getGroupId()));
+    }
+
+    private Shard getLatestRecord(String groupId) {
+        return epochsByShard
+                .get(Shards.computeShard(groupId, epochsByShard.size()))
+                .getLatestRecord();
     }
 
     private GroupChecks getChecks(String groupId) {

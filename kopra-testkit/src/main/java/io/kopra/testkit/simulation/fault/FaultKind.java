@@ -35,6 +35,7 @@ public enum FaultKind {
     MESSAGE_REPLAY(NetworkFaults::replayMessages),
     LEADER_CHURN(ProcessFaults::churnLeaders),
     INTERRUPTED_TAKEOVER(TakeoverFaults::interruptTakeovers),
+    TERMS_BETWEEN_ACCEPTS(TakeoverFaults::batchTermsWithAccepts),
     SLOW_SYNC(DiskFaults::slowSyncs),
     HUNG_SYNC(DiskFaults::hangSyncs),
     FAILED_SYNC(DiskFaults::failSync),
@@ -50,6 +51,7 @@ public enum FaultKind {
     DAMAGED_LAST_FRAME(MembershipFaults::damageLastFrames),
     FAILURE_DURING_MOVE(MembershipFaults::failDuringMove),
     LOST_VOTE(MembershipFaults::loseVote),
+    REPEATED_INCARNATION(RollbackFaults::repeatIncarnation),
     FULL_DISK(DiskFaults::fillDisks);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a reference to a static method.

@@ -1,6 +1,7 @@
 package io.kopra.testkit.simulation.fault;
 
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.TermTable;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
@@ -39,6 +40,32 @@ final class TakeoverFaults {
                 round.endFault();
                 fault.scheduleAfter(fault.drawDurationNanos(0.1, 3), () -> interruptTakeovers(fault));
             });
+        });
+    }
+
+    /**
+     * Pauses a node briefly whenever a lease request brings it new terms, so that one iteration handles that request
+     * between the accepts before and after it. Leaders fail meanwhile, which starts such terms.
+     */
+    static void batchTermsWithAccepts(Fault fault) {
+        interruptTakeovers(fault);
+        Map<Machine, TermTable> termsByMachine = new HashMap<>();
+        long roundTripNanos = fault.cluster.getSettings().latency().maxRoundTripNanos();
+        fault.addRule(transmission -> {
+            for (NodeMessage message : transmission.getFrame().getNodeMessagesList()) {
+                if (message.hasLeaseRequest()) {
+                    TermTable terms = message.getLeaseRequest().getTerms();
+                    if (!terms.equals(termsByMachine.put(transmission.getSender(), terms))) {
+                        Fault pause = fault.createPart();
+                        fault.cluster.getMachines().stream()
+                                .filter(machine ->
+                                        !machine.equals(transmission.getSender()) && fault.random.nextBoolean())
+                                .forEach(machine -> pause.addUndoAction(
+                                        machine.getHardware().pause.addHold()));
+                        pause.scheduleAfter(roundTripNanos + fault.drawDurationNanos(0.01, 0.3), pause::endFault);
+                    }
+                }
+            }
         });
     }
 

@@ -1,0 +1,121 @@
+package io.kopra.testkit.simulation.check;
+
+import io.kopra.api.proto.Shard;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.AcceptedEntries;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.LeaseReply;
+import io.kopra.core.proto.Mark;
+import io.kopra.core.wire.Accept;
+import io.kopra.testkit.simulation.cluster.Violation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Checks that no reader's cursor passes an accept that the reader lacks and has not been told of. A leader waits only
+ * for the grants before a vote, so any later grant would permit a stale read, whether or not a client reads just then.
+ */
+final class ChangeListChecker {
+    /** Tells whether a member durably holds or has marked an accept. */
+    interface HeldAccepts {
+        boolean isHeld(int memberId, String groupId, Mark accept);
+    }
+
+    private record AcceptId(String groupId, Mark mark) {}
+
+    /** An accept in the grantor's WAL batch {@code sequence}, and the latest epoch of its shard at that time. */
+    private record DurableAccept(AcceptId id, long sequence, long epoch) {}
+
+    private record HolderGroup(int holderId, String groupId) {}
+
+    /** The state of one process. */
+    private static final class Grantor {
+        final Map<AcceptId, Integer> readerSites = new HashMap<>();
+        final Map<HolderGroup, Mark> listedMarks = new HashMap<>();
+        final Map<Integer, List<DurableAccept>> unpassedAcceptsByHolderId = new HashMap<>();
+    }
+
+    private final Function<String, Shard> getLatestRecord;
+    private final HeldAccepts heldAccepts;
+    private final Map<Integer, Grantor> grantorsByMemberId = new HashMap<>();
+
+    /** {@code getLatestRecord} returns the record of a group's shard. */
+    ChangeListChecker(Function<String, Shard> getLatestRecord, HeldAccepts heldAccepts) {
+        this.getLatestRecord = getLatestRecord;
+        this.heldAccepts = heldAccepts;
+    }
+
+    /** Learns the readers of an accept that is delivered to {@code memberId}. */
+    void recordDeliveredAccept(int memberId, Accept accept) {
+        Mark mark = Ballots.createMark(
+                accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
+        getGrantor(memberId)
+                .readerSites
+                .merge(
+                        new AcceptId(accept.groupId(), mark),
+                        SiteSets.remove(accept.readerSites(), accept.ballot().getSite()) & ~accept.skippedSites(),
+                        (left, right) -> left & right);
+    }
+
+    void recordDurableAccept(int memberId, long sequence, String groupId, AcceptedEntries accepted) {
+        Grantor grantor = getGrantor(memberId);
+        AcceptId id = new AcceptId(
+                groupId,
+                Ballots.createMark(accepted.getBallot(), accepted.getFirstPosition() + accepted.getEntriesCount() - 1));
+        Shard record = getLatestRecord.apply(groupId);
+        for (int sites = grantor.readerSites.getOrDefault(id, 0); sites != 0; sites &= sites - 1) {
+            int holderId = ShardRecords.getVoterId(record, Integer.numberOfTrailingZeros(sites));
+            if (holderId != memberId) {
+                grantor.unpassedAcceptsByHolderId
+                        .computeIfAbsent(holderId, _ -> new ArrayList<>())
+                        .add(new DurableAccept(id, sequence, record.getEpoch()));
+            }
+        }
+    }
+
+    void checkReply(Frame frame, LeaseReply reply) {
+        Grantor grantor = getGrantor(frame.getSenderMemberId());
+        int holderId = frame.getReceiverMemberId();
+        reply.getChanges()
+                .getChangesList()
+                .forEach(change -> grantor.listedMarks.merge(
+                        new HolderGroup(holderId, change.getGroupId()), change.getMark(), Ballots::selectHigherMark));
+        List<DurableAccept> accepts = grantor.unpassedAcceptsByHolderId.getOrDefault(holderId, List.of());
+        while (!accepts.isEmpty() && accepts.getFirst().sequence <= reply.getReaderCursor()) {
+            DurableAccept accept = accepts.removeFirst();
+            String groupId = accept.id.groupId;
+            Mark mark = accept.id.mark;
+            Mark listed =
+                    grantor.listedMarks.getOrDefault(new HolderGroup(holderId, groupId), Mark.getDefaultInstance());
+            Violation.requireTrue(
+                    accept.epoch != getLatestRecord.apply(groupId).getEpoch()
+                            || accept.epoch > frame.getShardMapVersion()
+                            || Ballots.selectHigherMark(listed, mark).equals(listed)
+                            || heldAccepts.isHeld(holderId, groupId, mark),
+                    "change list",
+                    "Member %d sends reader_cursor=%d to member %d, which lacks position %d of %s in batch %d and has"
+                            + " not been told of it",
+                    frame.getSenderMemberId(),
+                    reply.getReaderCursor(),
+                    holderId,
+                    mark.getPosition(),
+                    groupId,
+                    accept.sequence);
+        }
+    }
+
+    /** The member's next process may lack accepts that it was known to hold. */
+    void recordStop(int memberId) {
+        grantorsByMemberId.remove(memberId);
+        grantorsByMemberId.values().forEach(grantor -> grantor.unpassedAcceptsByHolderId.remove(memberId));
+    }
+
+    private Grantor getGrantor(int memberId) {
+        return grantorsByMemberId.computeIfAbsent(memberId, _ -> new Grantor());
+    }
+}

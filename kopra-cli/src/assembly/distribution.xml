@@ -70,5 +70,13 @@
       <unpack>true</unpack>
       <unpackOptions><includes><include>META-INF/native/*.so</include></includes></unpackOptions>
     </dependencySet>
+    <!-- So would zstd-jni. -->
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes><include>com.github.luben:zstd-jni</include></includes>
+      <unpack>true</unpack>
+      <unpackOptions><includes><include>linux/amd64/*.so</include></includes></unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -3,6 +3,7 @@ package io.kopra.server;
 import com.google.common.io.Closer;
 import io.kopra.api.Procedure;
 import io.kopra.client.config.TlsFiles;
+import io.kopra.core.wire.Compression;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.metrics.HttpEndpoint;
 import io.kopra.server.metrics.NodeMetrics;
@@ -35,6 +36,7 @@ final class NodeResources implements Closeable {
     private final RequestMetrics requestMetrics;
 
     NodeResources(NodeConfig config, Supplier<Optional<StorageStatistics>> storageStatistics) throws IOException {
+        Compression.loadLibrary();
         TlsFiles tlsFiles = config.network().tls();
         tls = tlsFiles == null ? null : new NodeTls(tlsFiles);
         dataDirectory = closer.register(DataDirectory.open(config.storage().dataDirectory()));
@@ -51,7 +53,7 @@ final class NodeResources implements Closeable {
             procedures = closer.register(new Procedures(
                     config.procedureJars(),
                     config.protocol().timing().procedureTimeout(),
-                    dataDirectory.getPath().resolve("procedures"),
+                    dataDirectory.getOpenPath().resolve("procedures"),
                     registry));
             ioThreads = new IoThreads(config.network().ioThreadCount());
             closer.register(ioThreads::close);

@@ -3,6 +3,7 @@ package io.kopra.server;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.DataDamageException;
+import io.kopra.storage.OpenDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -55,7 +56,11 @@ public final class NodeServer implements AutoCloseable {
         NodeServer server = new NodeServer(config, fatalErrorHandler);
         try {
             server.startInstance();
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException e) {
+            try (server) {
+                throw OpenDirectory.describeFailure(e);
+            }
+        } catch (RuntimeException e) {
             server.close();
             throw e;
         }

@@ -11,7 +11,7 @@ final class BallastFile {
     private final Path file;
 
     BallastFile(DataDirectory directory) {
-        this.file = directory.getPath().resolve("ballast");
+        this.file = directory.getOpenPath().resolve("ballast");
     }
 
     /** Deletes the file if the store could not open otherwise. */

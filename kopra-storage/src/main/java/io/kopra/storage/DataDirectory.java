@@ -11,11 +11,16 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The directory of one node, locked against other processes. docs/storage.md has its layout. */
+/**
+ * The directory of one node, locked against other processes. docs/storage.md has its layout. All files are reached through
+ * {@link OpenDirectory}s, so that nothing is written to a directory that is later mounted or moved in the place of one.
+ */
 public final class DataDirectory implements Closeable {
     private static final String FORMAT_FILE = "FORMAT";
     private static final String FORMAT = "kopra-data 3";
@@ -42,10 +47,13 @@ public final class DataDirectory implements Closeable {
     private static final Set<FileChannel> LOCKED_CHANNELS = ConcurrentHashMap.newKeySet();
 
     private final Path path;
+    private final OpenDirectory root;
     private final FileChannel lockChannel;
+    private final Map<String, OpenDirectory> dataSubdirectories = new HashMap<>();
 
-    private DataDirectory(Path path, FileChannel lockChannel) {
+    private DataDirectory(Path path, OpenDirectory root, FileChannel lockChannel) {
         this.path = path;
+        this.root = root;
         this.lockChannel = lockChannel;
     }
 
@@ -60,32 +68,32 @@ public final class DataDirectory implements Closeable {
         }
         Path realPath = DurableFiles.createDirectories(path.toAbsolutePath(), OWNER_ONLY)
                 .toRealPath();
-        checkFormat(realPath);
         DataDirectory directory = lockDirectory(realPath);
         try {
-            if (!Files.exists(realPath.resolve(FORMAT_FILE))) {
+            if (!Files.exists(directory.getOpenPath().resolve(FORMAT_FILE))) {
                 directory.writeCurrentFormat();
             }
             directory.finishSettingAside();
             return directory;
         } catch (IOException e) {
-            directory.close();
-            throw e;
+            try (directory) {
+                throw OpenDirectory.describeFailure(e);
+            }
         }
     }
 
     boolean hasCurrentFormat() throws IOException {
-        return checkFormat(path);
+        return checkFormat(getOpenPath(), path);
     }
 
     /** Older builds refuse the directory from then on. */
     void writeCurrentFormat() throws IOException {
-        DurableFiles.replaceFile(path, FORMAT_FILE, (FORMAT + "\n").getBytes(UTF_8));
+        DurableFiles.replaceFile(getOpenPath(), FORMAT_FILE, (FORMAT + "\n").getBytes(UTF_8));
     }
 
     /** Returns whether the directory has the current format, rather than none or the previous one. */
-    private static boolean checkFormat(Path path) throws IOException {
-        List<String> names = DurableFiles.listNames(path);
+    private static boolean checkFormat(Path openPath, Path path) throws IOException {
+        List<String> names = DurableFiles.listNames(openPath);
         if (!names.contains(FORMAT_FILE)) {
             for (String name : names) {
                 if (!INITIAL_NAMES.contains(name)) {
@@ -96,7 +104,7 @@ public final class DataDirectory implements Closeable {
             }
             return false;
         }
-        try (var input = Files.newInputStream(path.resolve(FORMAT_FILE))) {
+        try (var input = Files.newInputStream(openPath.resolve(FORMAT_FILE))) {
             String format = new String(input.readNBytes(MAX_FORMAT_BYTES), UTF_8).strip();
             if (!format.equals(FORMAT) && !format.equals(PREVIOUS_FORMAT)) {
                 throw new IOException("The data directory %s has format '%s', but this build reads only '%s' and '%s'"
@@ -110,47 +118,70 @@ public final class DataDirectory implements Closeable {
         if (!OPEN_PATHS.add(path)) {
             throw new IOException("The data directory " + path + " is in use by this process");
         }
+        OpenDirectory root = null;
         FileChannel channel = null;
         try {
-            channel = FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            root = new OpenDirectory(path, path);
+            checkFormat(root.getOpenPath(), path);
+            channel = FileChannel.open(
+                    root.getOpenPath().resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (channel.tryLock() == null) {
                 throw new IOException("The data directory " + path + " is in use by another process");
             }
             LOCKED_CHANNELS.add(channel);
-            return new DataDirectory(path, channel);
+            return new DataDirectory(path, root, channel);
         } catch (IOException e) {
-            if (channel != null) {
-                channel.close();
+            try (OpenDirectory _ = root;
+                    FileChannel _ = channel) {
+                throw OpenDirectory.describeFailure(e);
+            } finally {
+                OPEN_PATHS.remove(path);
             }
-            OPEN_PATHS.remove(path);
-            throw e;
         }
     }
 
+    /** Returns the name of the directory. Another directory may get it, so files must be reached by {@link #getOpenPath}. */
     public Path getPath() {
         return path;
+    }
+
+    /** Returns a path that leads to this directory until {@link #close}, whatever happens to its name. */
+    public Path getOpenPath() {
+        return root.getOpenPath();
+    }
+
+    /** Throws if the directory, or one of its subdirectories that is in use, has been replaced, moved or deleted. */
+    synchronized void checkNames() throws IOException {
+        root.checkName();
+        for (OpenDirectory subdirectory : dataSubdirectories.values()) {
+            subdirectory.checkName();
+        }
     }
 
     /**
      * Durably moves the WAL and the store to the subdirectory {@code set-aside}, in place of any data that was set aside
      * earlier. No {@link DiskStorage} may be open; the next one starts empty.
+     *
+     * @throws IOException without any change, if the data in the directory is no longer the data that was in use
      */
-    public void setDataAside(String reason) throws IOException {
-        Path dataPath = DurableFiles.createDirectories(path.resolve(DATA_DIRECTORY));
+    public synchronized void setDataAside(String reason) throws IOException {
+        checkNames();
+        closeSubdirectories();
+        Path dataPath = DurableFiles.createDirectories(getOpenPath().resolve(DATA_DIRECTORY));
         // The existence of this file is the verdict. It is created empty first, which works on a full disk.
         Path reasonFile = Files.write(dataPath.resolve(REASON_FILE), new byte[0]);
         DurableFiles.syncDirectory(dataPath);
-        Files.writeString(reasonFile, reason + "\n");
+        Files.writeString(reasonFile, OpenDirectory.replaceOpenPaths(reason) + "\n");
         finishSettingAside();
     }
 
     private void finishSettingAside() throws IOException {
-        Path dataPath = path.resolve(DATA_DIRECTORY);
+        Path dataPath = getOpenPath().resolve(DATA_DIRECTORY);
         if (Files.exists(dataPath.resolve(REASON_FILE))) {
-            DurableFiles.deleteTree(path.resolve(SET_ASIDE_DIRECTORY));
-            Files.move(dataPath, path.resolve(SET_ASIDE_DIRECTORY), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.deleteTree(getOpenPath().resolve(SET_ASIDE_DIRECTORY));
+            Files.move(dataPath, getOpenPath().resolve(SET_ASIDE_DIRECTORY), StandardCopyOption.ATOMIC_MOVE);
         }
-        DurableFiles.syncDirectory(path);
+        DurableFiles.syncDirectory(getOpenPath());
     }
 
     Path createWalDirectory() throws IOException {
@@ -165,17 +196,31 @@ public final class DataDirectory implements Closeable {
         return createDataSubdirectory("pages");
     }
 
-    private Path createDataSubdirectory(String name) throws IOException {
-        Path dataPath = path.resolve(DATA_DIRECTORY);
-        Path subdirectory = DurableFiles.createDirectories(dataPath.resolve(name));
-        // A killed process may have created the subdirectory without syncing it.
-        DurableFiles.syncDirectory(dataPath);
-        return subdirectory;
+    /** Returns an open path, which is valid until the data is set aside. */
+    private synchronized Path createDataSubdirectory(String name) throws IOException {
+        OpenDirectory subdirectory = dataSubdirectories.get(name);
+        if (subdirectory == null) {
+            Path dataPath = getOpenPath().resolve(DATA_DIRECTORY);
+            subdirectory = new OpenDirectory(
+                    DurableFiles.createDirectories(dataPath.resolve(name)),
+                    path.resolve(DATA_DIRECTORY).resolve(name));
+            dataSubdirectories.put(name, subdirectory);
+            // A killed process may have created the subdirectory without syncing it.
+            DurableFiles.syncDirectory(dataPath);
+        }
+        return subdirectory.getOpenPath();
+    }
+
+    private void closeSubdirectories() {
+        dataSubdirectories.values().forEach(OpenDirectory::close);
+        dataSubdirectories.clear();
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         if (lockChannel.isOpen()) {
+            closeSubdirectories();
+            root.close();
             lockChannel.close();
             LOCKED_CHANNELS.remove(lockChannel);
             OPEN_PATHS.remove(path);

@@ -8,7 +8,6 @@ import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +29,7 @@ public final class DiskStorage implements Storage, Closeable {
     /** These threads mostly wait for the disk, so their number does not follow the processor count. */
     private static final int REPLAY_THREAD_COUNT = 16;
 
+    private final DataDirectory directory;
     private final LocalStore store;
     private final StorageEngine engine;
     private final DiskSpaceMonitor diskSpace;
@@ -40,11 +40,13 @@ public final class DiskStorage implements Storage, Closeable {
     private @Nullable Thread erasureThread;
 
     private DiskStorage(
+            DataDirectory directory,
             LocalStore store,
             StorageEngine engine,
             DiskSpaceMonitor diskSpace,
             StoragePipeline pipeline,
             BallastFile ballast) {
+        this.directory = directory;
         this.store = store;
         this.engine = engine;
         this.diskSpace = diskSpace;
@@ -70,7 +72,7 @@ public final class DiskStorage implements Storage, Closeable {
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
         BallastFile ballast = new BallastFile(directory);
-        ballast.releaseIfNeeded(Files.getFileStore(directory.getPath()).getUsableSpace());
+        ballast.releaseIfNeeded(directory.getOpenPath().toFile().getUsableSpace());
         AtomicReference<Consumer<Throwable>> readFailureListener = new AtomicReference<>(_ -> {});
         LocalStore store = LocalStore.open(
                 directory,
@@ -89,7 +91,7 @@ public final class DiskStorage implements Storage, Closeable {
                     new SecureRandom().nextLong());
             StoragePipeline pipeline = new StoragePipeline(engine, diskSpace, loopExecutor, fatalErrorHandler);
             readFailureListener.set(pipeline::reportFailure);
-            return new DiskStorage(store, engine, diskSpace, pipeline, ballast);
+            return new DiskStorage(directory, store, engine, diskSpace, pipeline, ballast);
         } catch (IOException | RuntimeException e) {
             store.groups().abandonWrites();
             store.close();
@@ -126,6 +128,7 @@ public final class DiskStorage implements Storage, Closeable {
 
     private void runCheckpoints() throws IOException, InterruptedException {
         while (pipeline.isRunning()) {
+            directory.checkNames();
             store.groups().runMaintenance(isDiskFull(), () -> LockSupport.parkNanos(CHECKPOINT_PAUSE.toNanos()));
             store.index().closeIdleIterators();
             ballast.restoreIfPossible(diskSpace.getFreeBytes());

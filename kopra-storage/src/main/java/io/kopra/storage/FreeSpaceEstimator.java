@@ -3,8 +3,6 @@ package io.kopra.storage;
 import io.kopra.storage.rocks.RocksIndex;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -12,20 +10,18 @@ import java.util.Arrays;
 final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
     private final RocksIndex index;
     private final Path storeDirectory;
-    private final FileStore disk;
     private final long reserveBytes;
 
-    FreeSpaceEstimator(RocksIndex index, Path storeDirectory, long reserveBytes) throws IOException {
+    FreeSpaceEstimator(RocksIndex index, Path storeDirectory, long reserveBytes) {
         this.index = index;
         this.storeDirectory = storeDirectory;
-        this.disk = Files.getFileStore(storeDirectory);
         this.reserveBytes = reserveBytes;
     }
 
     @Override
     public long measureFreeBytes() throws IOException {
         long liveBytes = index.measureLiveBytes();
-        long freeBytes = disk.getUsableSpace() - liveBytes;
+        long freeBytes = storeDirectory.toFile().getUsableSpace() - liveBytes;
         // A running compaction has taken part of its space already. Listing the files matters only near the limit.
         if (freeBytes / 2 < reserveBytes) {
             freeBytes += Math.clamp(measureDirectoryBytes(storeDirectory) - liveBytes, 0, liveBytes);

@@ -28,10 +28,10 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
             RowMigration.checkSpace(
                     FreeSpaceEstimator.measureDirectoryBytes(directory.createStoreDirectory()),
                     0,
-                    directory.getPath().toFile().getUsableSpace());
+                    directory.getOpenPath().toFile().getUsableSpace());
             directory.writeCurrentFormat();
         }
-        RocksLibrary.loadLibrary(directory.getPath());
+        RocksLibrary.loadLibrary(directory.getOpenPath());
         long indexMemoryBytes = (long) (memoryBytes * INDEX_MEMORY_FRACTION);
         Path pagesPath = directory.createPagesDirectory();
         RocksIndex index = RocksIndex.open(directory.createStoreDirectory(), indexMemoryBytes, readFailureListener);

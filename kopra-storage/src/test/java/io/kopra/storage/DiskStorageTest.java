@@ -16,7 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.LongStream;
@@ -148,11 +150,59 @@ class DiskStorageTest {
         assertThat(readRow(4)).isEqualTo(TestBatches.createValue(4, 100));
     }
 
+    /** A rename has the effect of a mount: open files stay in the hidden directory, and the name leads to another. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "data", "data/store", "data/pages", "data/wal"})
+    void stopsAndLeavesDirectoryThatTakesItsNameUnchanged(String name, @TempDir Path otherPath) throws Exception {
+        writeBatches(10, 10_000, 0);
+        closeDirectory();
+        Path volume = Files.move(path, otherPath.resolve("volume"));
+        openDirectory();
+        writeBatches(1, 100, 0);
+        Path replacedPath = path.resolve(name);
+        Map<Path, ByteString> expectedFiles = readFiles(volume.resolve(name));
+
+        Files.move(replacedPath, otherPath.resolve("hidden"));
+        Files.move(volume.resolve(name), replacedPath);
+        // A checkpoint needs no failure report to keep to its own directories.
+        storage.close();
+
+        assertThat(readFiles(replacedPath).equals(expectedFiles))
+                .as("files are unchanged")
+                .isTrue();
+        assertThatThrownBy(() -> directory.setDataAside("reason")).hasMessageContaining("while in use");
+        assertThat(readFiles(replacedPath).equals(expectedFiles))
+                .as("files are not set aside")
+                .isTrue();
+    }
+
+    @Test
+    void reportsMovedDirectory() throws Exception {
+        Files.move(path.resolve("data"), path.resolve("moved"));
+
+        assertThat(fatalError.get())
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(path.toRealPath() + "/data/")
+                .hasMessageContaining("was moved");
+    }
+
+    private static Map<Path, ByteString> readFiles(Path directory) throws IOException {
+        Map<Path, ByteString> contents = new HashMap<>();
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                contents.put(directory.relativize(file), ByteString.copyFrom(Files.readAllBytes(file)));
+            }
+        }
+        return contents;
+    }
+
     @Test
     void reportsMissingWal() throws Exception {
         writeBatches(10, 100, 0);
         storage.close();
-        DurableFiles.deleteTree(directory.createWalDirectory());
+        directory.close();
+        DurableFiles.deleteTree(path.resolve("data/wal"));
+        directory = DataDirectory.open(path);
         assertThatThrownBy(this::openStorage)
                 .isInstanceOf(DataDamageException.class)
                 .hasMessage("The WAL ends at batch 0, but the store has applied batch 10");

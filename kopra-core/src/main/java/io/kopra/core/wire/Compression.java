@@ -2,9 +2,11 @@ package io.kopra.core.wire;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.model.InvariantViolationError;
+import java.io.IOException;
 
 /** Compresses bulk transfers as Zstandard frames. Both directions are too slow for the event loop. */
 public final class Compression {
@@ -12,6 +14,18 @@ public final class Compression {
     private static final int LEVEL = 1;
 
     private Compression() {}
+
+    /** Loads the native library, so that a node without it fails at its start, and not at its first transfer. */
+    public static void loadLibrary() throws IOException {
+        try {
+            Native.load();
+        } catch (LinkageError e) {
+            throw new IOException(
+                    "Cannot load the Zstandard library: "
+                            + String.valueOf(e.getMessage()).replace('\n', ' '),
+                    e);
+        }
+    }
 
     public static ByteString compressBytes(ByteString content) {
         return UnsafeByteOperations.unsafeWrap(Zstd.compress(content.toByteArray(), LEVEL));

@@ -3,6 +3,7 @@ package io.kopra.server.metrics;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.gson.JsonObject;
+import io.kopra.storage.OpenDirectory;
 import java.util.Objects;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.Formatter;
@@ -45,7 +46,7 @@ public final class LogFormatter extends Formatter {
         line.addProperty("level", logRecord.getLevel().getName());
         line.addProperty("node", nodeName);
         line.addProperty("logger", Objects.requireNonNullElse(logRecord.getLoggerName(), "io.kopra.server"));
-        line.addProperty("message", formatMessage(logRecord));
+        line.addProperty("message", OpenDirectory.replaceOpenPaths(String.valueOf(formatMessage(logRecord))));
         if (logRecord.getThrown() != null) {
             line.addProperty("exception", Throwables.getStackTraceAsString(logRecord.getThrown()));
         }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.DurableFiles;
+import io.kopra.storage.SystemCalls;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,7 +51,7 @@ public final class LocalWalDirectory implements WalDirectory {
         Path file = path.resolve(name);
         if (evictsOnOpen && Files.exists(file)) {
             // After a failed fsync, Linux keeps the unwritten pages readable and marks them clean.
-            PageCache.evictFile(file);
+            SystemCalls.evictFile(file);
         }
         try {
             return new LocalWalFile(

@@ -144,6 +144,11 @@ class MapPlannerTest {
         Map<Integer, Long> tokens = new HashMap<>();
         List.of("a0", "b0", "c0").forEach(name -> tokens.put(getMember(name).getMemberId(), 7L));
         planOnce(tokens);
+        assertThat(shardMap.getVersion()).isOne();
+
+        tokens.remove(getMember("c0").getMemberId());
+        planOnce(tokens);
+
         assertThat(shardMap.getMembersList())
                 .filteredOn(member -> member.getAdmissionToken() == 7)
                 .extracting(Member::getNodeName)

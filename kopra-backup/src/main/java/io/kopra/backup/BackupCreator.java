@@ -6,13 +6,17 @@ import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.BackupTask;
-import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.BaseIndex;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.ListedGroup;
 import io.kopra.api.proto.PartitionIndex;
+import io.kopra.api.proto.PartitionTask;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.BackupIds;
+import io.kopra.backup.repository.BackupWriter;
+import io.kopra.backup.repository.CutLease;
 import io.kopra.backup.repository.Partition;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
@@ -20,17 +24,18 @@ import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.security.SecureRandom;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the groups of a running cluster to a repository. */
 public final class BackupCreator {
-    private static final DateTimeFormatter ID_TIME_FORMAT =
-            DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss-SSS").withZone(ZoneOffset.UTC);
+    /** {@code isResumed} means that the backup has the cut of an earlier command, which had stopped. */
+    public record Result(BackupManifest manifest, boolean isResumed) {}
 
     private final ClusterControl control;
     private final Repository repository;
@@ -48,8 +53,9 @@ public final class BackupCreator {
     /** Copies one group at a current position. That needs no admin certificate. */
     public BackupManifest copyGroup(String groupId) {
         TaskExecutor.validateGroupId(groupId);
-        BackupManifest.Builder manifest =
-                createManifest(control.getShardMap()).setShardCount(1).setShardsPerPartition(1);
+        BackupManifest.Builder manifest = createManifest(control.getShardMap(), repository.readCatalog())
+                .setShardCount(1)
+                .setShardsPerPartition(1);
         repository.startBackup(manifest.build());
         PartitionIndex index = new PartitionExecutor(control, runner)
                 .copyGroups(
@@ -61,35 +67,59 @@ public final class BackupCreator {
         if (index.getGroupsCount() == 0) {
             throw new BackupException("NOT_FOUND", "Nothing was ever committed to group " + groupId);
         }
-        Backup.addToTotals(manifest, index);
+        Backup.addToTotals(manifest.addIndexIds(index.getIndexId()), index);
         repository.finishBackup(manifest.build());
         return manifest.build();
     }
 
+    /** Copies a consistent cut of the cluster to a file, whose objects cannot be read before it is complete. */
+    public BackupManifest copyClusterToFile() {
+        BackupManifest started = startBackup(new SecureRandom().nextLong(), /* isFull= */ true);
+        try {
+            List<Partition> partitions = Partition.listPartitions(started);
+            BackupManifest.Builder finished =
+                    started.toBuilder().addAllIndexIds(Collections.nCopies(partitions.size(), 0L));
+            runWhileRenewingCut(started, () -> {
+                Partitions.visitPartitions("Copying", partitions, runner, progressPrinter, partition -> {
+                    BackupManifest totals = copyPartition(started, partition, null);
+                    synchronized (finished) {
+                        Backup.addToTotals(finished.setIndexIds(partition.index(), totals.getIndexIds(0)), totals);
+                    }
+                });
+                return true;
+            });
+            checkCutIsHeld(started);
+            repository.finishBackup(finished.build());
+            return finished.build();
+        } finally {
+            endCut(started.getRunId());
+        }
+    }
+
     /**
-     * Copies a consistent cut of the cluster, and returns the totals.
+     * Copies a consistent cut of the cluster. A failure leaves the cut held, so that the next call continues the backup.
      *
      * @param isFull whether the backup shares no chunk with earlier ones
-     * @param isResumable whether a failure leaves the cut held, so that the next call continues the backup
      */
-    public BackupManifest copyCluster(boolean isFull, boolean isResumable) {
-        BackupManifest started = startBackup(isFull);
-        BackupManifest finished = null;
-        try {
-            BackupManifest totals = copyPartitions(started);
-            checkCutIsHeld(started);
-            if (isResumable) {
-                // Throws if another command has deleted the backup.
-                repository.readStartedManifest(started.getBackupId());
-            }
-            repository.finishBackup(totals);
-            finished = totals;
-            return finished;
-        } finally {
-            if (finished != null || !isResumable) {
-                endCut(started);
-            }
+    public Result copyCluster(boolean isFull) {
+        BackupManifest stopped = takeOverStoppedBackup(isFull);
+        long runId = stopped == null ? new SecureRandom().nextLong() : stopped.getRunId();
+        BackupManifest finished;
+        try (CutLease lease = CutLease.acquireLease(repository, runId, CutLease.TIMEOUT)) {
+            BackupManifest started = stopped == null ? startBackup(runId, isFull) : stopped;
+            BackupWriter.PartitionCopier copier = (partitions, findBase) -> Partitions.visitPartitions(
+                    "Copying",
+                    partitions,
+                    runner,
+                    progressPrinter,
+                    partition -> copyPartition(started, partition, findBase.apply(partition)));
+            finished = runWhileRenewingCut(
+                    started,
+                    () -> new BackupWriter(repository, started).writeBackup(copier, () -> checkCutIsHeld(started)));
+            endCut(runId);
+            lease.deleteLeases(control.getShardMap().getBackup());
         }
+        return new Result(finished, stopped != null);
     }
 
     /** Ends any backup or restore of the cluster, and returns the state before that. */
@@ -107,34 +137,69 @@ public final class BackupCreator {
         return previous;
     }
 
-    /** Starts a cut of the cluster, or returns the repository's unfinished backup if its cut is still held. */
-    private BackupManifest startBackup(boolean isFull) {
-        ShardMap shardMap = control.fetchCurrentMap();
-        List<String> finishedIds = repository.listFinishedIds();
-        BackupManifest.Builder manifest = createManifest(shardMap).setShardsPerPartition(Integer.MAX_VALUE);
-        for (String backupId : repository.listStartedIds().reversed()) {
-            BackupManifest earlier = repository.readStartedManifest(backupId);
-            boolean isFinished = finishedIds.contains(backupId);
-            // If the map lacks the cut, every disk may have been rolled back, and log positions may occur again.
-            if (!earlier.getClusterId().equals(shardMap.getClusterId())
-                    || !shardMap.getBackup().getRecentCutRunIdsList().contains(earlier.getRunId())) {
-                break;
-            }
-            if (!isFinished && earlier.getCutEpoch() == shardMap.getBackup().getCutEpoch()) {
-                progressPrinter.accept("Resuming backup " + backupId);
-                control.submitChange(BackupChange.Kind.RENEW_CUT, earlier.getRunId());
+    /**
+     * Returns the repository's unfinished backup if its cut is still held and its command has stopped. Ends a cut of
+     * this repository that cannot be resumed, and throws if its command is running.
+     */
+    private @Nullable BackupManifest takeOverStoppedBackup(boolean isFull) {
+        BackupState state = control.fetchCurrentMap().getBackup();
+        if (state.getCutEpoch() == 0) {
+            return null;
+        }
+        long runId = state.getCutRunId();
+        boolean hasLease = CutLease.waitUntilStopped(repository, runId, CutLease.TIMEOUT, progressPrinter);
+        Repository.Catalog catalog = repository.readCatalog();
+        BackupManifest earlier = streamManifests(catalog)
+                .filter(manifest -> manifest.getRunId() == runId)
+                .findFirst()
+                .orElse(null);
+        if (earlier != null
+                && earlier.getFormatVersion() == Repository.FORMAT_VERSION
+                && earlier.getCutEpoch() == state.getCutEpoch()
+                && !catalog.finishedIds().contains(earlier.getBackupId())
+                && (!isFull || earlier.getBaseBackupIdsCount() == 0)) {
+            ShardMap renewed = control.submitChange(BackupChange.Kind.RENEW_CUT, runId);
+            if (renewed.getBackup().getCutEpoch() == earlier.getCutEpoch()) {
+                progressPrinter.accept("Resuming backup " + earlier.getBackupId());
                 return earlier;
             }
-            if (isFull) {
+        } else if (hasLease || earlier != null) {
+            progressPrinter.accept("Ending the cut of a stopped backup, which this command cannot resume");
+            control.submitChange(BackupChange.Kind.END_CUT, runId);
+        } else if (control.fetchCurrentMap().getBackup().getCutEpoch() != 0) {
+            throw new BackupException(
+                    "INVALID_REQUEST",
+                    "Another backup is running; if its command has stopped, run `kopra backup cancel`");
+        }
+        return null;
+    }
+
+    /** Returns the intact manifests of this cluster's backups, newest first. */
+    private Stream<BackupManifest> streamManifests(Repository.Catalog catalog) {
+        return catalog.ids().reversed().stream()
+                .flatMap(backupId -> Stream.ofNullable(repository.findIntactManifest(catalog, backupId)))
+                .filter(manifest ->
+                        manifest.getClusterId().equals(control.getShardMap().getClusterId()));
+    }
+
+    /** Starts a cut of the cluster, and stores its manifest. */
+    private BackupManifest startBackup(long runId, boolean isFull) {
+        ShardMap shardMap = control.fetchCurrentMap();
+        Repository.Catalog catalog = repository.readCatalog();
+        BackupManifest.Builder manifest = createManifest(shardMap, catalog).setShardsPerPartition(Integer.MAX_VALUE);
+        for (Iterator<BackupManifest> bases = streamManifests(catalog).iterator(); !isFull && bases.hasNext(); ) {
+            BackupManifest base = bases.next();
+            // If the map lacks the cut, every disk may have been rolled back, and log positions may occur again.
+            if (!shardMap.getBackup().getRecentCutRunIdsList().contains(base.getRunId())
+                    || base.getFormatVersion() != Repository.FORMAT_VERSION) {
                 break;
             }
-            manifest.addBaseBackupIds(backupId)
-                    .setShardsPerPartition(Math.min(manifest.getShardsPerPartition(), earlier.getShardsPerPartition()));
-            if (isFinished) {
+            manifest.addBaseBackupIds(base.getBackupId())
+                    .setShardsPerPartition(Math.min(manifest.getShardsPerPartition(), base.getShardsPerPartition()));
+            if (catalog.finishedIds().contains(base.getBackupId())) {
                 break;
             }
         }
-        long runId = new SecureRandom().nextLong();
         manifest.setRunId(runId)
                 .setCutEpoch(control.submitChange(BackupChange.Kind.START_CUT, runId)
                         .getBackup()
@@ -145,35 +210,35 @@ public final class BackupCreator {
                     new PartitionLister(control).chooseShardsPerPartition(PartitionExecutor.LISTING)));
             repository.startBackup(manifest.build());
         } catch (RuntimeException exception) {
-            endCut(manifest.build());
+            endCut(runId);
             throw exception;
         }
         return manifest.build();
     }
 
-    /** Copies the partitions that {@code started} lacks, and returns its totals. */
-    private BackupManifest copyPartitions(BackupManifest started) {
-        BackupManifest.Builder totals = started.toBuilder();
+    /** Returns the partition's totals and index id. */
+    private BackupManifest copyPartition(BackupManifest started, Partition partition, @Nullable BaseIndex base) {
+        PartitionTask.Builder work = PartitionExecutor.describePartition(partition, control.getShardMap())
+                .setManifest(started);
+        if (base != null) {
+            work.setBase(base);
+        }
+        return runner.runPartitionTask(
+                        control,
+                        partition,
+                        BackupTask.newBuilder()
+                                .setBackupId(started.getBackupId())
+                                .setCopyPartition(work))
+                .getTotals();
+    }
+
+    private <T> T runWhileRenewingCut(BackupManifest started, Supplier<T> action) {
         Thread renewer = Thread.startVirtualThread(() -> renewCut(started.getRunId()));
         try {
-            Partitions.visitPartitions(
-                    "Copying", Partition.listPartitions(started), runner, progressPrinter, partition -> {
-                        BackupTaskResult result = runner.runPartitionTask(
-                                control,
-                                partition,
-                                BackupTask.newBuilder()
-                                        .setBackupId(started.getBackupId())
-                                        .setCopyPartition(
-                                                PartitionExecutor.describePartition(partition, control.getShardMap())
-                                                        .setManifest(started)));
-                        synchronized (totals) {
-                            Backup.addToTotals(totals, result.getTotals());
-                        }
-                    });
+            return action.get();
         } finally {
             renewer.interrupt();
         }
-        return totals.build();
     }
 
     /** Throws if the cut has ended, after which pinned pages may have shown later rows. */
@@ -186,10 +251,10 @@ public final class BackupCreator {
     }
 
     /** Ends the backup's cut, and frees its before-images. A failure is only reported, since both happen later anyway. */
-    private void endCut(BackupManifest started) {
+    private void endCut(long runId) {
         boolean wasInterrupted = Thread.interrupted();
         try {
-            control.submitChange(BackupChange.Kind.END_CUT, started.getRunId());
+            control.submitChange(BackupChange.Kind.END_CUT, runId);
             if (!wasInterrupted) {
                 releaseBeforeImages(control, runner, progressPrinter);
             }
@@ -231,24 +296,15 @@ public final class BackupCreator {
     }
 
     /** Ids ascend even if the clock has stepped back. */
-    private BackupManifest.Builder createManifest(ShardMap shardMap) {
-        List<String> earlierIds = repository.listStartedIds();
-        long createdMillis = Math.max(
-                System.currentTimeMillis(),
-                earlierIds.isEmpty()
-                        ? 0
-                        : repository.readStartedManifest(earlierIds.getLast()).getCreatedMillis() + 1);
+    private static BackupManifest.Builder createManifest(ShardMap shardMap, Repository.Catalog catalog) {
+        long createdMillis = Math.max(System.currentTimeMillis(), BackupIds.findLatestMillis(catalog.ids()) + 1);
         return BackupManifest.newBuilder()
                 .setFormatVersion(Repository.FORMAT_VERSION)
-                .setBackupId(formatBackupId(createdMillis))
+                .setBackupId(BackupIds.generateId(createdMillis))
                 .setClusterId(shardMap.getClusterId())
                 .setCreatedMillis(createdMillis)
                 .setShardCount(shardMap.getShardsCount())
                 .addAllSiteNames(
                         shardMap.getSitesList().stream().map(Site::getName).toList());
-    }
-
-    public static String formatBackupId(long createdMillis) {
-        return ID_TIME_FORMAT.format(Instant.ofEpochMilli(createdMillis));
     }
 }

@@ -4,22 +4,29 @@ import com.google.common.collect.Maps;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.BaseIndex;
 import io.kopra.api.proto.CopyGroups;
 import io.kopra.api.proto.GroupEntries;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListedGroup;
+import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.PartitionTask;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.IndexName;
 import io.kopra.backup.repository.Partition;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.storage.BackupException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Lists the groups of a partition, and divides the work on them among their homes. For a repository it runs on the nodes,
@@ -52,8 +59,8 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
         Partition partition = new Partition(work.getPartition(), work.getFirstShard(), work.getEndShard());
         BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
         if (task.hasCopyPartition()) {
-            Backup.addToTotals(
-                    result.getTotalsBuilder(), copyPartition(repositorySource.get(), work.getManifest(), partition));
+            PartitionIndex index = copyPartition(repositorySource.get(), work, partition);
+            Backup.addToTotals(result.getTotalsBuilder().addIndexIds(index.getIndexId()), index);
         } else {
             releasePartition(partition);
         }
@@ -73,49 +80,48 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
                         .setRelease(GroupEntries.newBuilder().addAllGroups(groups)));
     }
 
-    private PartitionIndex copyPartition(Repository repository, BackupManifest manifest, Partition partition) {
-        PartitionIndex existing = repository.findIndex(manifest.getBackupId(), partition.index());
-        if (existing != null) {
-            return existing;
-        }
-
+    private PartitionIndex copyPartition(Repository repository, PartitionTask work, Partition partition) {
         List<ListedGroup> groups = new PartitionLister(control).listGroups(partition, LISTING);
         ShardMap shardMap = control.getShardMap();
-        Map<String, GroupEntry> baseEntries = readBaseEntries(repository, manifest, partition, shardMap);
+        PartitionIndex baseIndex = readBaseIndex(repository, work, shardMap);
+        Map<String, GroupEntry> baseEntries = Maps.uniqueIndex(baseIndex.getGroupsList(), GroupEntry::getGroupId);
+        List<GroupEntry> candidates = new ArrayList<>();
+        for (ListedGroup group : groups) {
+            GroupEntry base = baseEntries.get(group.getGroupId());
+            if (base != null && (base.getLogPosition() == group.getLastPosition() || base.hasChunkList())) {
+                candidates.add(base);
+            }
+        }
+        ReusedPacks reusedPacks = ReusedPacks.checkPacks(runner, work, baseIndex, candidates);
         PartitionIndex.Builder index = PartitionIndex.newBuilder()
                 .setPartition(partition.index())
-                .setRecoveryCount(sumRecoveryCounts(shardMap, partition));
+                .setRecoveryCount(sumRecoveryCounts(shardMap, partition))
+                .addAllPacks(reusedPacks.recordsById().values());
         List<TaskRunner.Assignment<GroupEntry>> changedGroups = new ArrayList<>();
         for (ListedGroup group : groups) {
             GroupEntry base = baseEntries.get(group.getGroupId());
-            if (base != null && base.getLogPosition() == group.getLastPosition()) {
+            if (base == null || !reusedPacks.isReusable(base)) {
+                changedGroups.add(assignGroup(group, GroupEntry.newBuilder()));
+            } else if (base.getLogPosition() == group.getLastPosition()) {
                 index.addGroups(base);
-            } else if (base != null && base.hasChunkList()) {
+            } else if (base.hasChunkList()) {
                 changedGroups.add(assignGroup(group, GroupEntry.newBuilder().setChunkList(base.getChunkList())));
             } else {
                 changedGroups.add(assignGroup(group, GroupEntry.newBuilder()));
             }
         }
-        return copyGroups(repository, manifest, index, changedGroups);
+        return copyGroups(repository, work.getManifest(), index, changedGroups);
     }
 
-    /** Returns the groups of the newest base backup that has copied the partition, unless log positions were reused since. */
-    private static Map<String, GroupEntry> readBaseEntries(
-            Repository repository, BackupManifest manifest, Partition partition, ShardMap shardMap) {
-        for (String baseId : manifest.getBaseBackupIdsList()) {
-            BackupManifest base = repository.findStartedManifest(baseId);
-            if (base != null) {
-                Partition enclosing =
-                        Partition.listPartitions(base).get(partition.firstShard() / base.getShardsPerPartition());
-                PartitionIndex index = repository.findIndex(baseId, enclosing.index());
-                if (index != null) {
-                    return index.getRecoveryCount() == sumRecoveryCounts(shardMap, enclosing)
-                            ? Maps.uniqueIndex(index.getGroupsList(), GroupEntry::getGroupId)
-                            : Map.of();
-                }
-            }
-        }
-        return Map.of();
+    /** Returns an empty index if there is no intact base, or if log positions were reused since. */
+    private static PartitionIndex readBaseIndex(Repository repository, PartitionTask work, ShardMap shardMap) {
+        BaseIndex base = work.getBase();
+        IndexName name = new IndexName(base.getBackupId(), base.getPartition(), base.getIndexId());
+        PartitionIndex index = work.hasBase() ? BackupException.findIntact(() -> repository.findIndex(name)) : null;
+        Partition enclosing = new Partition(base.getPartition(), base.getFirstShard(), base.getEndShard());
+        return index != null && index.getRecoveryCount() == sumRecoveryCounts(shardMap, enclosing)
+                ? index
+                : PartitionIndex.getDefaultInstance();
     }
 
     private static long sumRecoveryCounts(ShardMap shardMap, Partition partition) {
@@ -138,14 +144,22 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
                                 .setCutEpoch(manifest.getCutEpoch())
                                 .addAllGroups(batch)))) {
             index.addAllGroups(result.getGroupsList())
+                    .addAllPacks(result.getPacksList())
                     .setWrittenBytes(index.getWrittenBytes() + result.getWrittenBytes());
         }
-        // The command may have given this task to another node, and ended the cut while this one still read.
-        PartitionIndex stored = repository.findIndex(manifest.getBackupId(), index.getPartition());
-        if (stored == null) {
-            stored = index.setBackupId(manifest.getBackupId()).build();
-            repository.putIndex(stored);
-        }
+        Set<Long> usedPackIds = index.getGroupsList().stream()
+                .flatMap(group -> group.getPackIdsList().stream())
+                .collect(Collectors.toSet());
+        List<PackRecord> usedPacks = index.getPacksList().stream()
+                .filter(pack -> usedPackIds.contains(pack.getPackId()))
+                .toList();
+        // The command may have given this task to another node too, whose index this one must not replace.
+        PartitionIndex stored = index.clearPacks()
+                .addAllPacks(usedPacks)
+                .setBackupId(manifest.getBackupId())
+                .setIndexId(new SecureRandom().nextLong())
+                .build();
+        repository.putIndex(stored);
         return stored;
     }
 

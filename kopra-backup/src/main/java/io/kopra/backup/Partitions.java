@@ -16,8 +16,10 @@ final class Partitions {
             TaskRunner runner,
             Consumer<String> progressPrinter,
             Consumer<Partition> visitor) {
-        ProgressBar progress =
-                new ProgressBar(progressPrinter, stepName, partitions.getLast().endShard(), "shards");
+        int shardCount = partitions.stream()
+                .mapToInt(partition -> partition.endShard() - partition.firstShard())
+                .sum();
+        ProgressBar progress = new ProgressBar(progressPrinter, stepName, shardCount, "shards");
         // Adjacent partitions have the same nodes. In bit-reversed order, those in progress are spread over all nodes.
         List<Partition> spreadPartitions = partitions.stream()
                 .sorted(Comparator.comparingInt(partition -> Integer.reverse(partition.index())))

@@ -41,7 +41,7 @@ public final class Backup {
     }
 
     public PartitionIndex readIndex(int partition) {
-        PartitionIndex index = repository.findIndex(manifest.getBackupId(), partition);
+        PartitionIndex index = repository.findIndex(IndexName.getName(manifest, partition));
         if (index == null) {
             throw BackupException.createDamageException(
                     repository.store(), "backup %s lacks index %d".formatted(manifest.getBackupId(), partition));

@@ -5,10 +5,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.proto.ChunkExtent;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.PackRecord;
 import io.kopra.backup.storage.ObjectStore;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Compresses chunks and stores them in packs. They are durable after {@link #flushPack}. Thread-safe. */
 public final class PackWriter {
@@ -20,6 +22,8 @@ public final class PackWriter {
     private long packId = random.nextLong();
     private ByteString content = ByteString.EMPTY;
 
+    private final CRC32C checksum = new CRC32C();
+    private final List<PackRecord> writtenPacks = new ArrayList<>();
     private long writtenBytes;
 
     private record Pack(long id, ByteString content) {}
@@ -55,6 +59,7 @@ public final class PackWriter {
                         .setChecksum(Frames.computeChecksum(frame))
                         .build());
                 content = content.concat(UnsafeByteOperations.unsafeWrap(frame));
+                checksum.update(frame);
                 writtenBytes += frame.length;
             }
             fullPack = content.size() >= PACK_BYTES ? takePack() : null;
@@ -69,6 +74,11 @@ public final class PackWriter {
         return writtenBytes;
     }
 
+    /** Is complete after {@link #flushPack}. */
+    public synchronized List<PackRecord> getWrittenPacks() {
+        return List.copyOf(writtenPacks);
+    }
+
     /** Must not run concurrently with a write. */
     public void flushPack() {
         storePack(takePack());
@@ -76,6 +86,14 @@ public final class PackWriter {
 
     private synchronized Pack takePack() {
         Pack pack = new Pack(packId, content);
+        if (!content.isEmpty()) {
+            writtenPacks.add(PackRecord.newBuilder()
+                    .setPackId(packId)
+                    .setSizeBytes(content.size())
+                    .setChecksum((int) checksum.getValue())
+                    .build());
+        }
+        checksum.reset();
         packId = random.nextLong();
         content = ByteString.EMPTY;
         return pack;

@@ -1,94 +1,146 @@
 package io.kopra.backup.repository;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.ChunkExtent;
 import io.kopra.api.proto.ChunkList;
+import io.kopra.api.proto.GarbageList;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
-import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.storage.ObjectStore;
+import io.kopra.backup.storage.ZipStore;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Backups that share unchanged chunks. Thread-safe. An object is written only after those that it names:
+ * Backups that share unchanged chunks. Thread-safe. {@link BackupWriter} and {@link BackupDeleter} have the protocol,
+ * which needs no conditional write, and tolerates any delay of a write.
  *
  * <ul>
- *   <li>{@code started/BACKUP}: the manifest without totals, before anything else.
+ *   <li>{@code started/BACKUP}: the manifest without totals, before the backup's other objects.
  *   <li>{@code packs/XX/PACK}: chunks and chunk lists of any groups.
- *   <li>{@code indexes/BACKUP.PARTITION}: where each group of a run of shards has its chunks.
- *   <li>{@code finished/BACKUP}: the manifest.
+ *   <li>{@code indexes/BACKUP.INDEX.PARTITION}: where each group of a run of shards has its chunks.
+ *   <li>{@code finished/BACKUP}: the manifest, which names its indexes.
+ *   <li>{@code deleted/BACKUP}: a tombstone. The backup no longer exists, whichever of its objects do.
+ *   <li>{@code garbage/LIST} and {@code damaged/PACK}: packs that no new backup may use.
+ *   <li>{@code leases/RUN}: see {@link CutLease}.
  * </ul>
  */
 public record Repository(ObjectStore store) implements AutoCloseable {
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
-    private static final String STARTED = "started";
-    private static final String FINISHED = "finished";
-    private static final String PACKS = "packs";
-    private static final int MAX_CONCURRENT_DELETES = 32;
+    static final String STARTED = "started";
+    static final String FINISHED = "finished";
+    static final String DELETED = "deleted";
+    static final String INDEXES = "indexes";
+    static final String PACKS = "packs";
+    static final String GARBAGE = "garbage";
+    static final String DAMAGED = "damaged";
 
-    /** Returns the ids of all backups, finished or not, oldest first. */
-    public List<String> listStartedIds() {
-        return listIds(STARTED);
+    private static final int MIN_FORMAT_VERSION = 2;
+    private static final ByteString MARKER_CONTENT = ByteString.copyFromUtf8("\n");
+
+    /** The ids of a repository's backups in ascending order, which is that of their starts. */
+    public record Catalog(NavigableSet<String> ids, NavigableSet<String> finishedIds, Set<String> deletedIds) {}
+
+    /** Only {@code deletedIds} has the backups with a tombstone. */
+    public Catalog readCatalog() {
+        NavigableSet<String> ids = listIds(STARTED);
+        NavigableSet<String> finishedIds = listIds(FINISHED);
+        Set<String> deletedIds = listIds(DELETED);
+        ids.addAll(finishedIds);
+        ids.removeAll(deletedIds);
+        finishedIds.removeAll(deletedIds);
+        return new Catalog(ids, finishedIds, deletedIds);
     }
 
-    public List<String> listFinishedIds() {
-        return listIds(FINISHED);
-    }
-
-    private List<String> listIds(String directoryName) {
+    NavigableSet<String> listIds(String directoryName) {
         return store.listNames(directoryName).stream()
+                .filter(name -> name.startsWith(directoryName + "/"))
                 .map(name -> name.substring(directoryName.length() + 1))
-                .toList();
+                .filter(BackupIds::isValidId)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     public void startBackup(BackupManifest manifest) {
         putMessage(STARTED + "/" + manifest.getBackupId(), manifest);
     }
 
+    /** Checks nothing, which suits only a file. See {@link BackupWriter}. */
     public void finishBackup(BackupManifest manifest) {
         putMessage(FINISHED + "/" + manifest.getBackupId(), manifest);
     }
 
-    /** Throws {@link BackupException} if the backup was never started here, or is deleted. */
-    public BackupManifest readStartedManifest(String backupId) {
-        return readManifest(STARTED, backupId);
+    /** Returns whether the backup was started here, and is not deleted. */
+    public boolean hasBackup(String backupId) {
+        // In this order, because a delete removes the tombstone last.
+        return !hasObject(DELETED, backupId) && (hasObject(STARTED, backupId) || hasObject(FINISHED, backupId));
     }
 
-    /** Returns null if the backup is deleted. */
-    public @Nullable BackupManifest findStartedManifest(String backupId) {
-        return readMessage(BackupManifest.parser(), STARTED + "/" + backupId);
+    /** Throws {@link BackupException} if the backup was never started here, or is deleted. */
+    public void checkBackupExists(String backupId) {
+        if (!hasBackup(backupId)) {
+            throw createNotFoundException(STARTED, backupId);
+        }
+    }
+
+    boolean hasObject(String directoryName, String backupId) {
+        return BackupIds.isValidId(backupId) && store.readObject(directoryName + "/" + backupId) != null;
+    }
+
+    /** Returns the manifest of a backup in {@code catalog}, or null if it is damaged or was deleted since. */
+    public @Nullable BackupManifest findIntactManifest(Catalog catalog, String backupId) {
+        String directoryName = catalog.finishedIds().contains(backupId) ? FINISHED : STARTED;
+        return BackupException.findIntact(() -> findManifest(directoryName, backupId));
     }
 
     /** Returns a finished backup, or the latest one if {@code backupId} is null. */
     public Backup openBackup(@Nullable String backupId) {
-        List<String> candidateIds = backupId == null ? listFinishedIds() : List.of(backupId);
-        if (candidateIds.isEmpty()) {
-            throw new BackupException("NOT_FOUND", store + " has no finished backup");
+        if (backupId == null) {
+            NavigableSet<String> finishedIds = readCatalog().finishedIds();
+            if (finishedIds.isEmpty()) {
+                throw new BackupException("NOT_FOUND", store + " has no finished backup");
+            }
+            return openBackup(finishedIds.getLast());
         }
-        return new Backup(this, readManifest(FINISHED, candidateIds.getLast()));
+        BackupManifest manifest = hasObject(DELETED, backupId) ? null : findManifest(FINISHED, backupId);
+        if (manifest == null) {
+            throw createNotFoundException(FINISHED, backupId);
+        }
+        return new Backup(this, manifest);
     }
 
-    private BackupManifest readManifest(String directoryName, String backupId) {
-        BackupManifest manifest = backupId.matches("[0-9A-Za-z-]+")
+    BackupException createNotFoundException(String directoryName, String backupId) {
+        return new BackupException("NOT_FOUND", "%s has no %s backup %s".formatted(store, directoryName, backupId));
+    }
+
+    private @Nullable BackupManifest findManifest(String directoryName, String backupId) {
+        BackupManifest manifest = BackupIds.isValidId(backupId)
                 ? readMessage(BackupManifest.parser(), directoryName + "/" + backupId)
                 : null;
         if (manifest == null) {
-            throw new BackupException("NOT_FOUND", "%s has no %s backup %s".formatted(store, directoryName, backupId));
+            return null;
         }
-        if (manifest.getFormatVersion() != FORMAT_VERSION) {
+        if (manifest.getFormatVersion() < MIN_FORMAT_VERSION || manifest.getFormatVersion() > FORMAT_VERSION) {
             throw new BackupException(
                     "INVALID_BACKUP",
                     "%s has backup format version %d; this release reads versions up to %d"
@@ -96,23 +148,31 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         }
         if (!manifest.getBackupId().equals(backupId)
                 || manifest.getShardCount() <= 0
-                || manifest.getShardsPerPartition() <= 0) {
+                || manifest.getShardsPerPartition() <= 0
+                || (manifest.getIndexIdsCount() != 0
+                        && manifest.getIndexIdsCount()
+                                != Partition.listPartitions(manifest).size())) {
             throw BackupException.createDamageException(store, "the manifest of backup " + backupId + " is invalid");
         }
         return manifest;
     }
 
     public void putIndex(PartitionIndex index) {
-        putMessage(formatIndexName(index.getBackupId(), index.getPartition()), index);
+        putMessage(IndexName.getName(index).formatName(), index);
     }
 
-    /** Returns null if the backup has not copied the partition. */
-    public @Nullable PartitionIndex findIndex(String backupId, int partition) {
-        String name = formatIndexName(backupId, partition);
-        PartitionIndex index = readMessage(PartitionIndex.parser(), name);
-        if (index != null
-                && !formatIndexName(index.getBackupId(), index.getPartition()).equals(name)) {
-            throw BackupException.createDamageException(describeObject(name), "it holds another index");
+    /** Returns the indexes of all backups, including those of attempts that no manifest names. */
+    List<IndexName> listIndexNames() {
+        return store.listNames(INDEXES).stream()
+                .flatMap(name -> Stream.ofNullable(IndexName.parseName(name)))
+                .toList();
+    }
+
+    /** Returns null if there is no such index. */
+    public @Nullable PartitionIndex findIndex(IndexName name) {
+        PartitionIndex index = readMessage(PartitionIndex.parser(), name.formatName());
+        if (index != null && !IndexName.getName(index).equals(name)) {
+            throw BackupException.createDamageException(describeObject(name.formatName()), "it holds another index");
         }
         return index;
     }
@@ -130,70 +190,95 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     }
 
     private <T> List<T> readFrames(Parser<T> parser, List<ChunkExtent> extents) {
-        String name = formatPackName(extents.getFirst().getPackId());
+        long packId = extents.getFirst().getPackId();
+        String name = formatPackName(packId);
         int firstOffset = extents.getFirst().getOffset();
         int length = extents.stream().mapToInt(ChunkExtent::getLength).sum();
         byte[] frames = store.readRange(name, firstOffset, length);
-        if (frames == null || frames.length < length) {
-            throw BackupException.createDamageException(
-                    describeObject(name), frames == null ? "it is missing" : "it is truncated");
+        if (frames == null) {
+            throw BackupException.createDamageException(describeObject(name), "it is missing");
+        }
+        if (frames.length < length) {
+            throw reportDamage(packId, "it is truncated");
         }
         List<T> messages = new ArrayList<>();
         for (ChunkExtent extent : extents) {
             int start = extent.getOffset() - firstOffset;
             byte[] frame = Arrays.copyOfRange(frames, start, start + extent.getLength());
             if (Frames.computeChecksum(frame) != extent.getChecksum()) {
-                throw BackupException.createDamageException(
-                        describeObject(name), "checksum mismatch at offset " + extent.getOffset());
+                throw reportDamage(packId, "checksum mismatch at offset " + extent.getOffset());
             }
             messages.add(Frames.decodeFrame(parser, frame, describeObject(name)));
         }
         return messages;
     }
 
-    /**
-     * Deletes a backup, and returns the number of packs that were deleted because no other backup uses them. Refuses
-     * while a later backup may be running, which could start to use one of them.
-     */
-    public int deleteBackup(String backupId) {
-        BackupManifest manifest = readStartedManifest(backupId);
-        listOtherIdsIfIdle(backupId);
-        store.deleteObject(FINISHED + "/" + backupId);
-        Partition.listPartitions(manifest)
-                .forEach(partition -> store.deleteObject(formatIndexName(backupId, partition.index())));
-        // A backup that starts after the second check writes no pack that is listed before it.
-        Set<String> unusedNames = new HashSet<>(store.listNames(PACKS));
-        List<String> finishedIds = listFinishedIds();
-        for (String otherId : listOtherIdsIfIdle(backupId)) {
-            Backup other = new Backup(this, readStartedManifest(otherId));
-            for (Partition partition : other.listPartitions()) {
-                PartitionIndex index = finishedIds.contains(otherId)
-                        ? other.readIndex(partition.index())
-                        : findIndex(otherId, partition.index());
-                Stream.ofNullable(index)
-                        .flatMap(present -> present.getGroupsList().stream())
-                        .flatMap(group -> group.getPackIdsList().stream())
-                        .distinct()
-                        .forEach(packId -> unusedNames.remove(formatPackName(packId)));
+    /** Marks the pack if the reader may write to the repository, and returns the exception to throw. */
+    private BackupException reportDamage(long packId, String problem) {
+        String advice = "";
+        try {
+            if (!(store instanceof ZipStore)) {
+                markDamaged(packId);
             }
+        } catch (UncheckedIOException exception) {
+            advice = ". The damage could not be recorded (%s), so create the next backup with --full"
+                    .formatted(exception.getMessage());
         }
-        ConcurrentTasks.runForEach(List.copyOf(unusedNames), MAX_CONCURRENT_DELETES, store::deleteObject);
-        store.deleteObject(STARTED + "/" + backupId);
-        // A backup that was still running may have finished meanwhile.
-        store.deleteObject(FINISHED + "/" + backupId);
-        return unusedNames.size();
+        return BackupException.createDamageException(describeObject(formatPackName(packId)), problem + advice);
     }
 
-    /** Returns the ids besides {@code backupId}, or throws if the latest backup is one of them and is unfinished. */
-    private List<String> listOtherIdsIfIdle(String backupId) {
-        List<String> startedIds = listStartedIds();
-        String latestId = startedIds.getLast();
-        if (!latestId.equals(backupId) && !listFinishedIds().contains(latestId)) {
-            throw new BackupException(
-                    "UNAVAILABLE",
-                    "Backup %s is unfinished; finish or delete it before deleting another".formatted(latestId));
+    /** Reads the whole pack, and returns whether it is intact. Marks it if it is damaged. */
+    public boolean checkPack(PackRecord pack) {
+        byte[] content = store.readObject(formatPackName(pack.getPackId()));
+        if (content == null) {
+            return false;
         }
-        return startedIds.stream().filter(id -> !id.equals(backupId)).toList();
+        boolean isIntact =
+                content.length == pack.getSizeBytes() && Frames.computeChecksum(content) == pack.getChecksum();
+        if (!isIntact) {
+            markDamaged(pack.getPackId());
+        }
+        return isIntact;
+    }
+
+    private void markDamaged(long packId) {
+        putMarker(formatNumberedName(DAMAGED, packId));
+    }
+
+    void putMarker(String name) {
+        store.putObject(name, MARKER_CONTENT);
+    }
+
+    /** Returns the size in bytes of each pack, by id. */
+    Map<Long, Long> listPackSizes() {
+        Map<Long, Long> sizes = new HashMap<>();
+        store.visitObjects(
+                PACKS,
+                (name, sizeBytes) -> parseNumber(name, Repository::formatPackName)
+                        .ifPresent(packId -> sizes.put(packId, sizeBytes)));
+        return sizes;
+    }
+
+    /** Returns the numbers of the objects that {@link #formatNumberedName} has named. */
+    List<Long> listNumbers(String directoryName) {
+        return store.listNames(directoryName).stream()
+                .flatMap(name -> parseNumber(name, number -> formatNumberedName(directoryName, number)).stream())
+                .toList();
+    }
+
+    /** Returns nothing for a foreign object. */
+    private static Optional<Long> parseNumber(String name, LongFunction<String> formatName) {
+        String digits = name.substring(name.lastIndexOf('/') + 1);
+        return digits.length() == 2 * Long.BYTES && digits.chars().allMatch(HexFormat::isHexDigit)
+                ? Optional.of(HexFormat.fromHexDigitsToLong(digits))
+                        .filter(number -> formatName.apply(number).equals(name))
+                : Optional.empty();
+    }
+
+    /** Returns an empty list if it has been deleted. */
+    List<Long> readGarbageList(long listId) {
+        GarbageList list = readMessage(GarbageList.parser(), formatNumberedName(GARBAGE, listId));
+        return list == null ? List.of() : list.getPackIdsList();
     }
 
     @Override
@@ -201,20 +286,20 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         store.close();
     }
 
-    static String formatPackName(long packId) {
+    public static String formatPackName(long packId) {
         String digits = HexFormat.of().toHexDigits(packId);
         return PACKS + "/" + digits.substring(0, 2) + "/" + digits;
     }
 
-    private static String formatIndexName(String backupId, int partition) {
-        return "indexes/" + backupId + "." + partition;
+    static String formatNumberedName(String directoryName, long number) {
+        return directoryName + "/" + HexFormat.of().toHexDigits(number);
     }
 
     private String describeObject(String name) {
         return "Object %s of %s".formatted(name, store);
     }
 
-    private void putMessage(String name, MessageLite message) {
+    void putMessage(String name, MessageLite message) {
         store.putObject(name, UnsafeByteOperations.unsafeWrap(Frames.encodeFrame(message)));
     }
 

@@ -16,6 +16,14 @@ public final class StoredGroup {
     private static final int MAX_BATCH_ROWS = Limits.MAX_MUTATIONS / 4;
     private static final int MAX_CONCURRENT_READS = 8;
 
+    private static final int MIN_INTERNAL_ROW_BYTES = 32;
+
+    /** Compressed, decompressed, and in rows or an encoded request. */
+    private static final int BATCH_COPY_COUNT = 3;
+
+    /** The size of a decoded chunk list, relative to its frame. */
+    private static final int CHUNK_LIST_EXPANSION = 10;
+
     private final Repository repository;
     private final GroupChunk head;
     private final List<List<ChunkExtent>> batches = new ArrayList<>();
@@ -43,6 +51,18 @@ public final class StoredGroup {
             // One chunk may have as many messages as a commit can enqueue.
             isBatchClosed = chunk.getHasMessages();
         }
+    }
+
+    /**
+     * Returns the heap that reading the group and committing one batch at a time takes. {@code row_count} omits
+     * transaction rows, marks and messages, so those are bounded by their encoded size.
+     */
+    public static long estimateHeapBytes(GroupEntry entry) {
+        long batchBytes = Math.min(entry.getSizeBytes(), MAX_BATCH_BYTES);
+        long batchRowCount = Math.min(entry.getRowCount() + batchBytes / MIN_INTERNAL_ROW_BYTES, MAX_BATCH_ROWS);
+        return BATCH_COPY_COUNT * batchBytes
+                + Limits.ROW_OVERHEAD_BYTES * batchRowCount
+                + (long) CHUNK_LIST_EXPANSION * entry.getChunkList().getLength();
     }
 
     public int getBatchCount() {

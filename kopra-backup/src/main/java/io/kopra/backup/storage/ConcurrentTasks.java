@@ -12,7 +12,10 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -78,6 +81,19 @@ public final class ConcurrentTasks {
         } finally {
             result.cancel(true);
         }
+    }
+
+    /** Returns a pool of daemon platform threads, which end when they are idle. */
+    public static ExecutorService createThreadPool(String namePrefix, int maxThreadCount) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                maxThreadCount,
+                maxThreadCount,
+                5,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     public static void sleepFor(Duration duration) {

@@ -9,29 +9,67 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One file for each object. A new root is private to its owner. Its contents are open to the group too, so that an
  * operator can share the root between the users of the command and of the nodes.
  */
-record DirectoryStore(Path root) implements ObjectStore {
+final class DirectoryStore implements ObjectStore {
+    /** An operation fails if the file system has made no progress on it for this long. */
+    static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(90);
+
     private static final String TEMPORARY_SUFFIX = ".partial";
+    private static final int MAX_CONCURRENT_OPERATIONS = 64;
+
+    private interface FileOperation<T> {
+        T call(Runnable progressListener) throws IOException;
+    }
+
+    private final Path root;
+    private final Duration timeout;
+
+    /** No interrupt ends a system call on a stalled mount, so callers wait for these threads instead. */
+    private final ExecutorService fileThreads;
+
+    /**
+     * The first directory below the root that held an object. No directory is ever deleted, so it is absent only while
+     * the volume is unmounted.
+     */
+    private final AtomicReference<@Nullable Path> knownDirectory = new AtomicReference<>();
+
+    DirectoryStore(Path root, Duration timeout) {
+        this.root = root;
+        this.timeout = timeout;
+        fileThreads = ConcurrentTasks.createThreadPool("kopra-repository-", MAX_CONCURRENT_OPERATIONS);
+    }
 
     @Override
     public void putObject(String name, ByteString content) {
-        Path file = root.resolve(name);
-        Path directory = requireNonNull(file.getParent());
-        try {
+        callFileSystem(name, _ -> {
+            Path file = root.resolve(name);
+            Path directory = requireNonNull(file.getParent());
+            checkVolumeIsMounted();
             createDirectory(directory);
             Path temporaryFile = Files.createTempFile(directory, ".", TEMPORARY_SUFFIX);
             try {
@@ -45,9 +83,9 @@ record DirectoryStore(Path root) implements ObjectStore {
                 Files.deleteIfExists(temporaryFile);
             }
             syncFile(directory);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+            recordDirectory(name);
+            return true;
+        });
     }
 
     @Override
@@ -57,42 +95,74 @@ record DirectoryStore(Path root) implements ObjectStore {
 
     @Override
     public byte @Nullable [] readRange(String name, int offset, int length) {
-        try (FileChannel channel = FileChannel.open(root.resolve(name))) {
-            return Channels.newInputStream(channel.position(offset)).readNBytes(length);
-        } catch (NoSuchFileException _) {
-            return null;
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        Optional<byte[]> bytes = callFileSystem(name, _ -> {
+            try (FileChannel channel = FileChannel.open(root.resolve(name))) {
+                recordDirectory(name);
+                return Optional.of(
+                        Channels.newInputStream(channel.position(offset)).readNBytes(length));
+            } catch (NoSuchFileException _) {
+                checkVolumeIsMounted();
+                return Optional.empty();
+            }
+        });
+        return bytes.orElse(null);
     }
 
     @Override
-    public List<String> listNames(String directoryName) {
-        if (Files.notExists(root.resolve(directoryName))) {
-            return List.of();
-        }
-        try (Stream<Path> files = Files.walk(root.resolve(directoryName))) {
-            return files.filter(Files::isRegularFile)
-                    .map(file -> root.relativize(file).toString())
-                    .filter(name -> !name.endsWith(TEMPORARY_SUFFIX))
-                    .sorted()
-                    .toList();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+    public void visitObjects(String directoryName, ObjLongConsumer<String> visitor) {
+        callFileSystem(
+                directoryName,
+                progressListener -> Files.walkFileTree(
+                        root.resolve(directoryName),
+                        Set.of(FileVisitOption.FOLLOW_LINKS),
+                        Integer.MAX_VALUE,
+                        new SimpleFileVisitor<>() {
+                            @Override
+                            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+                                    throws IOException {
+                                if (attributes.isSymbolicLink()) {
+                                    throw new IOException("The target of link " + file + " is unreadable");
+                                }
+                                String name = root.relativize(file).toString();
+                                if (!name.endsWith(TEMPORARY_SUFFIX)) {
+                                    recordDirectory(name);
+                                    visitor.accept(name, attributes.size());
+                                }
+                                progressListener.run();
+                                return FileVisitResult.CONTINUE;
+                            }
+
+                            @Override
+                            public FileVisitResult visitFileFailed(Path file, IOException exception)
+                                    throws IOException {
+                                if (!(exception instanceof NoSuchFileException)) {
+                                    throw exception;
+                                }
+                                checkVolumeIsMounted();
+                                return FileVisitResult.CONTINUE;
+                            }
+                        }));
     }
 
     @Override
     public void deleteObject(String name) {
-        try {
-            Files.deleteIfExists(root.resolve(name));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        callFileSystem(name, _ -> {
+            Path file = root.resolve(name);
+            Files.deleteIfExists(file);
+            try {
+                // Also if the file was absent, since an earlier delete may have stopped before this.
+                syncFile(requireNonNull(file.getParent()));
+            } catch (NoSuchFileException _) {
+                checkVolumeIsMounted();
+            }
+            return true;
+        });
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        fileThreads.shutdown();
+    }
 
     @Override
     public String toString() {
@@ -106,13 +176,57 @@ record DirectoryStore(Path root) implements ObjectStore {
         }
     }
 
+    private <T> T callFileSystem(String name, FileOperation<T> operation) {
+        AtomicBoolean hasProgressed = new AtomicBoolean();
+        Future<T> result = fileThreads.submit(() -> {
+            try {
+                return operation.call(() -> hasProgressed.set(true));
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        });
+        try {
+            return ConcurrentTasks.callBlocking(() -> {
+                while (true) {
+                    try {
+                        return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+                    } catch (TimeoutException _) {
+                        if (!hasProgressed.getAndSet(false)) {
+                            throw new UncheckedIOException(
+                                    new IOException("%s: the file system made no progress for %d s"
+                                            .formatted(root.resolve(name), timeout.toSeconds())));
+                        }
+                    }
+                }
+            });
+        } finally {
+            result.cancel(true);
+        }
+    }
+
+    private void recordDirectory(String objectName) {
+        Path path = Path.of(objectName);
+        if (path.getNameCount() > 1) {
+            knownDirectory.compareAndSet(null, root.resolve(path.getName(0)));
+        }
+    }
+
+    private void checkVolumeIsMounted() throws IOException {
+        Path directory = knownDirectory.get();
+        if (directory != null && !Files.isDirectory(directory)) {
+            throw new IOException("Directory " + directory + " is no longer accessible; its volume may be unmounted");
+        }
+    }
+
     private void createDirectory(Path directory) throws IOException {
         if (Files.isDirectory(directory)) {
             return;
         }
         Path parent = requireNonNull(directory.getParent());
         boolean isRoot = directory.equals(root);
-        if (!isRoot) {
+        if (isRoot) {
+            checkVolumeIsMounted();
+        } else {
             createDirectory(parent);
         }
         Set<PosixFilePermission> permissions = PosixFilePermissions.fromString(isRoot ? "rwx------" : "rwxrwx---");

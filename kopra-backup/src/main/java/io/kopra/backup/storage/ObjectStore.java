@@ -3,18 +3,21 @@ package io.kopra.backup.storage;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.RepositoryLocation;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Objects that fit in memory, with names such as {@code a/b}. Thread-safe. Failures throw {@link UncheckedIOException}.
+ * Objects that fit in memory, with names such as {@code a/b}. Thread-safe. Failures and timeouts throw {@link
+ * UncheckedIOException}, and are never reported as an absent object. A write that has failed may still take effect later.
  * {@code toString} names the location, without credentials.
  */
 public interface ObjectStore extends AutoCloseable {
     static ObjectStore openStore(RepositoryLocation location) {
         return switch (location.getKindCase()) {
-            case DIRECTORY -> new DirectoryStore(Path.of(location.getDirectory()));
-            case S3 -> new S3Store(location.getS3());
+            case DIRECTORY -> new DirectoryStore(Path.of(location.getDirectory()), DirectoryStore.OPERATION_TIMEOUT);
+            case S3 -> new S3Store(location.getS3(), S3Store.UPLOAD_TIMEOUT);
             case KIND_NOT_SET -> throw new IllegalArgumentException("The repository location has no kind");
         };
     }
@@ -28,10 +31,17 @@ public interface ObjectStore extends AutoCloseable {
     /** Returns null if there is no such object, and fewer than {@code length} bytes if it ends early. */
     byte @Nullable [] readRange(String name, int offset, int length);
 
-    /** Returns the full names of the objects under {@code directoryName}, at any depth, in ascending order. */
-    List<String> listNames(String directoryName);
+    /** Gives the full name and the size in bytes of each object under {@code directoryName}, at any depth. */
+    void visitObjects(String directoryName, ObjLongConsumer<String> visitor);
 
-    /** Does nothing if there is no such object. */
+    /** Returns the names of {@link #visitObjects}, in ascending order. */
+    default List<String> listNames(String directoryName) {
+        List<String> names = new ArrayList<>();
+        visitObjects(directoryName, (name, _) -> names.add(name));
+        return names.stream().sorted().toList();
+    }
+
+    /** Deletes the object durably. Does nothing if there is no such object. */
     void deleteObject(String name);
 
     @Override

@@ -5,8 +5,12 @@ import io.kopra.api.proto.S3Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.util.List;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -22,14 +26,26 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A prefix of an S3-compatible bucket. The endpoint, region and credentials are explicit, and never discovered. */
 final class S3Store implements ObjectStore {
+    /** For each attempt. The HTTP client's own timeout applies only to reads of the socket. */
+    static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    /** An interrupt ends a blocked socket operation only on a virtual thread. */
+    private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
+
+    private final Duration uploadTimeout;
     private final S3Client client;
     private final String bucket;
     private final String prefix;
 
-    S3Store(S3Location location) {
+    S3Store(S3Location location, Duration uploadTimeout) {
+        this.uploadTimeout = uploadTimeout;
         bucket = location.getBucket();
         prefix = location.getPrefix();
         AwsCredentials credentials = location.getSessionToken().isEmpty()
@@ -42,6 +58,9 @@ final class S3Store implements ObjectStore {
                 .credentialsProvider(StaticCredentialsProvider.create(credentials))
                 .defaultsMode(DefaultsMode.STANDARD)
                 .forcePathStyle(true)
+                // The SDK refuses a custom endpoint if the host's configuration enables either.
+                .fipsEnabled(false)
+                .dualstackEnabled(false)
                 // Many compatible servers refuse the SDK's trailing checksums. Every object has checksums of its own.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -54,7 +73,12 @@ final class S3Store implements ObjectStore {
         RequestBody body =
                 RequestBody.fromContentProvider(content::newInput, content.size(), "application/octet-stream");
         callServer(
-                name, () -> client.putObject(request -> request.bucket(bucket).key(prefix + name), body));
+                name,
+                () -> client.putObject(
+                        request -> request.bucket(bucket)
+                                .key(prefix + name)
+                                .overrideConfiguration(settings -> settings.apiCallAttemptTimeout(uploadTimeout)),
+                        body));
     }
 
     @Override
@@ -75,23 +99,40 @@ final class S3Store implements ObjectStore {
                         .asByteArrayUnsafe());
             } catch (NoSuchKeyException _) {
                 return Optional.empty();
+            } catch (S3Exception exception) {
+                if (exception.statusCode() == RANGE_NOT_SATISFIABLE) {
+                    return Optional.of(new byte[0]);
+                }
+                throw exception;
             }
         });
         return bytes.orElse(null);
     }
 
     @Override
-    public List<String> listNames(String directoryName) {
-        return callServer(
-                directoryName,
-                () -> client
-                        .listObjectsV2Paginator(
-                                request -> request.bucket(bucket).prefix(prefix + directoryName + "/"))
-                        .contents()
-                        .stream()
-                        .map(object -> object.key().substring(prefix.length()))
-                        .sorted()
-                        .toList());
+    public void visitObjects(String directoryName, ObjLongConsumer<String> visitor) {
+        callServer(directoryName, () -> {
+            for (S3Object object : client.listObjectsV2Paginator(
+                            request -> request.bucket(bucket).prefix(prefix + directoryName + "/"))
+                    .contents()) {
+                findSize(object).ifPresent(size -> visitor.accept(object.key().substring(prefix.length()), size));
+            }
+            return true;
+        });
+    }
+
+    /** The size is optional in a listing. Returns nothing if the object has been deleted since. */
+    private OptionalLong findSize(S3Object object) {
+        if (object.size() != null) {
+            return OptionalLong.of(object.size());
+        }
+        try {
+            return OptionalLong.of(
+                    client.headObject(request -> request.bucket(bucket).key(object.key()))
+                            .contentLength());
+        } catch (NoSuchKeyException _) {
+            return OptionalLong.empty();
+        }
     }
 
     @Override
@@ -103,6 +144,7 @@ final class S3Store implements ObjectStore {
 
     @Override
     public void close() {
+        requestThreads.shutdownNow();
         client.close();
     }
 
@@ -113,7 +155,7 @@ final class S3Store implements ObjectStore {
 
     private <T> T callServer(String name, Supplier<T> call) {
         try {
-            return call.get();
+            return ConcurrentTasks.callOnExecutor(requestThreads, call::get);
         } catch (SdkException exception) {
             throw new UncheckedIOException(new IOException(this + name + ": " + exception.getMessage(), exception));
         }

@@ -10,7 +10,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -106,14 +106,12 @@ public final class ZipStore implements ObjectStore {
     }
 
     @Override
-    public List<String> listNames(String directoryName) {
-        return input == null
-                ? List.of()
-                : input.stream()
-                        .map(ZipEntry::getName)
-                        .filter(name -> name.startsWith(directoryName + "/"))
-                        .sorted()
-                        .toList();
+    public void visitObjects(String directoryName, ObjLongConsumer<String> visitor) {
+        if (input != null) {
+            input.stream()
+                    .filter(entry -> entry.getName().startsWith(directoryName + "/"))
+                    .forEach(entry -> visitor.accept(entry.getName(), entry.getSize()));
+        }
     }
 
     @Override

@@ -1,12 +1,14 @@
 package io.kopra.backup.task;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ChunkList;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.ListedChunk;
 import io.kopra.backup.repository.ChunkListWriter;
 import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.storage.BackupException;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,8 @@ record ReplicaCopier(TaskHost host, GroupClient client, long cutEpoch, Repositor
                         entry, view.getHead().toBuilder().mergeFrom(firstChunk).build());
                 return entry.build();
             }
-            ChunkListWriter list = new ChunkListWriter(packs, repository.readChunkList(listed));
+            ChunkList base = BackupException.findIntact(() -> repository.readChunkList(listed));
+            ChunkListWriter list = new ChunkListWriter(packs, base == null ? ChunkList.getDefaultInstance() : base);
             list.addChunk(firstChunk, OptionalLong.empty());
             for (ByteString pageToken = firstChunk.getNextPageToken(); !pageToken.isEmpty(); ) {
                 pageToken = copyChunk(view, pageToken, list);

@@ -10,6 +10,7 @@ import io.kopra.api.proto.CopyGroups;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.backup.repository.PackWriter;
@@ -21,45 +22,45 @@ import io.kopra.client.KopraClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Executes the backup tasks of one process, within one budget of memory and bandwidth. Thread-safe. */
 public final class TaskExecutor {
-    /** A small group takes one permit, so this many hide a round trip between sites. */
-    private static final int PERMIT_COUNT = 256;
+    /** This many small groups hide a round trip between sites. */
+    private static final int MAX_CONCURRENT_GROUPS = 256;
 
-    private static final int BYTES_PER_PERMIT = 128 << 10;
-    private static final int MAX_PERMITS_PER_GROUP = 16;
+    /** The groups in progress may take this part of the heap. */
+    private static final int HEAP_DIVISOR = 8;
+
+    private static final int BYTES_PER_PERMIT = 1 << 10;
 
     /** Each task fills a pack on the heap, which the garbage collector copies until it is full. */
     private static final int MAX_RUNNING_COPY_TASKS = 3;
 
     private final Semaphore copyTaskPermits = new Semaphore(MAX_RUNNING_COPY_TASKS, true);
-    private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
+    private final int permitCount;
+    private final Semaphore permits;
     private final RateLimiter byteLimiter = RateLimiter.create(Double.POSITIVE_INFINITY);
     private final TaskHost host;
 
     /** Platform threads, because the store keeps a buffer for each thread that reads it. */
-    private final ThreadPoolExecutor copyThreads;
+    private final ExecutorService copyThreads;
 
     /** The size of a group is unknown before it is copied, so each copy may hold a few MiB. */
     public TaskExecutor(TaskHost host, int maxConcurrentCopies) {
+        this(host, maxConcurrentCopies, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+    }
+
+    TaskExecutor(TaskHost host, int maxConcurrentCopies, long memoryBudgetBytes) {
         this.host = host;
-        copyThreads = new ThreadPoolExecutor(
-                maxConcurrentCopies,
-                maxConcurrentCopies,
-                5,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("kopra-backup-", 0).daemon().factory());
-        copyThreads.allowCoreThreadTimeOut(true);
+        permitCount = Math.clamp(memoryBudgetBytes / BYTES_PER_PERMIT, MAX_CONCURRENT_GROUPS, Integer.MAX_VALUE);
+        permits = new Semaphore(permitCount, true);
+        copyThreads = ConcurrentTasks.createThreadPool("kopra-backup-", maxConcurrentCopies);
     }
 
     /** Blocks until {@code task} is done. Verifying needs no client, and releasing no repository. */
@@ -73,8 +74,15 @@ public final class TaskExecutor {
         if (task.hasVerify()) {
             return processGroups(
                     task.getVerify().getGroupsList(),
-                    TaskExecutor::countPermits,
+                    StoredGroup::estimateHeapBytes,
                     entry -> verifyGroup(repositorySource.get(), entry));
+        }
+        if (task.hasCheckPacks()) {
+            // A read holds the pack twice.
+            return processGroups(
+                    task.getCheckPacks().getPacksList(),
+                    pack -> 2L * pack.getSizeBytes(),
+                    pack -> checkPack(repositorySource.get(), pack));
         }
         GroupClient client =
                 new GroupClient(clientSource.get(), Duration.ofMillis(task.getRequestTimeoutMillis()), byteCount -> {
@@ -91,11 +99,11 @@ public final class TaskExecutor {
             case RESTORE ->
                 processGroups(
                         task.getRestore().getGroupsList(),
-                        group -> countPermits(group.getEntry()),
+                        group -> StoredGroup.estimateHeapBytes(group.getEntry()),
                         new GroupRestorer(client, repositorySource.get(), task.getRestore())::restoreGroup);
             case RELEASE ->
-                processGroups(task.getRelease().getGroupsList(), _ -> 1, entry -> releaseGroup(client, entry));
-            case VERIFY, COPY_PARTITION, RELEASE_PARTITION, KIND_NOT_SET ->
+                processGroups(task.getRelease().getGroupsList(), _ -> 0, entry -> releaseGroup(client, entry));
+            case VERIFY, CHECK_PACKS, COPY_PARTITION, RELEASE_PARTITION, KIND_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected backup task: kind=" + task.getKindCase());
         };
     }
@@ -108,7 +116,7 @@ public final class TaskExecutor {
         PackWriter packs = new PackWriter(repository);
         ReplicaCopier replicaCopier = new ReplicaCopier(host, client, copy.getCutEpoch(), repository, packs);
         GroupCopier clientCopier = new GroupCopier(client, copy.getCutEpoch(), packs);
-        BackupTaskResult result = processGroups(copy.getGroupsList(), _ -> 1, listed -> {
+        BackupTaskResult result = processGroups(copy.getGroupsList(), _ -> 0, listed -> {
             Response head = client.readHead(listed.getGroupId(), copy.getCutEpoch());
             if (GroupClient.parseChunk(head).getFullSites() == 0) {
                 return BackupTaskResult.getDefaultInstance();
@@ -122,7 +130,22 @@ public final class TaskExecutor {
             });
         });
         packs.flushPack();
-        return result.toBuilder().setWrittenBytes(packs.getWrittenBytes()).build();
+        return result.toBuilder()
+                .setWrittenBytes(packs.getWrittenBytes())
+                .addAllPacks(packs.getWrittenPacks())
+                .build();
+    }
+
+    private BackupTaskResult checkPack(Repository repository, PackRecord pack) {
+        awaitBandwidth(pack.getSizeBytes());
+        host.awaitBandwidth(pack.getSizeBytes());
+        return repository.checkPack(pack)
+                ? BackupTaskResult.getDefaultInstance()
+                : BackupTaskResult.newBuilder()
+                        .addPacks(pack)
+                        .addNotices("Object %s is damaged; the backups that use it cannot be restored in full"
+                                .formatted(Repository.formatPackName(pack.getPackId())))
+                        .build();
     }
 
     /** Checks all that a restore relies on. */
@@ -169,18 +192,18 @@ public final class TaskExecutor {
         return BackupTaskResult.getDefaultInstance();
     }
 
+    /** A group that exceeds the memory budget runs alone. */
     private <T> BackupTaskResult processGroups(
-            List<T> groups, ToIntFunction<T> countPermits, Function<T, BackupTaskResult> action) {
+            List<T> groups, ToLongFunction<T> estimateHeapBytes, Function<T, BackupTaskResult> action) {
         BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
-        ConcurrentTasks.mapItems(groups, PERMIT_COUNT, group -> {
-                    int permitCount = countPermits.applyAsInt(group);
-                    return ConcurrentTasks.callWithPermits(permits, permitCount, () -> action.apply(group));
+        ConcurrentTasks.mapItems(groups, MAX_CONCURRENT_GROUPS, group -> {
+                    int groupPermitCount = Math.clamp(
+                            Math.ceilDiv(estimateHeapBytes.applyAsLong(group), BYTES_PER_PERMIT),
+                            permitCount / MAX_CONCURRENT_GROUPS,
+                            permitCount);
+                    return ConcurrentTasks.callWithPermits(permits, groupPermitCount, () -> action.apply(group));
                 })
                 .forEach(result::mergeFrom);
         return result.build();
-    }
-
-    private static int countPermits(GroupEntry entry) {
-        return Math.clamp(entry.getSizeBytes() / BYTES_PER_PERMIT, 1, MAX_PERMITS_PER_GROUP);
     }
 }

@@ -5,18 +5,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.S3Location;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectStoreTest {
     private static final ByteString CONTENT = ByteString.copyFromUtf8("0123456789");
@@ -30,6 +41,91 @@ class ObjectStoreTest {
         checkMutableStore(RepositoryLocation.newBuilder().setDirectory(root.toString()));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
                 .isEqualTo("rwx------");
+    }
+
+    @Test
+    void unmountedVolumeIsNeitherEmptyNorCreatedAgain() throws IOException {
+        Path root = directory.resolve("repository");
+        try (ObjectStore store = new DirectoryStore(root, DirectoryStore.OPERATION_TIMEOUT)) {
+            putObjects(store);
+            Files.move(root, directory.resolve("unmounted"));
+            for (boolean isRootTheMountPoint : List.of(false, true)) {
+                if (isRootTheMountPoint) {
+                    Files.createDirectory(root);
+                }
+                assertThatThrownBy(() -> store.putObject("c/1", CONTENT)).hasMessageContaining("unmounted");
+                assertThatThrownBy(() -> store.readObject("a/2")).hasMessageContaining("unmounted");
+                assertThatThrownBy(() -> store.listNames("a")).hasMessageContaining("unmounted");
+                assertThatThrownBy(() -> store.deleteObject("a/2")).hasMessageContaining("unmounted");
+            }
+            assertThat(root).isEmptyDirectory();
+        }
+    }
+
+    /** A link to itself makes {@code stat} fail with ELOOP. */
+    @Test
+    void listingFailsIfAnObjectCannotBeExamined() throws IOException {
+        try (ObjectStore store = new DirectoryStore(directory, DirectoryStore.OPERATION_TIMEOUT)) {
+            putObjects(store);
+            Files.createSymbolicLink(directory.resolve("a/4"), Path.of("4"));
+
+            assertThatThrownBy(() -> store.listNames("a")).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    /** Opening a FIFO blocks until it has a writer, and ignores interrupts. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void stalledFileOperationTimesOut() throws Exception {
+        Path fifo = directory.resolve("fifo");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+        try (ObjectStore store = new DirectoryStore(directory, Duration.ofMillis(100))) {
+            assertThatThrownBy(() -> store.readObject("fifo")).hasMessageContaining("no progress");
+        }
+        FileChannel.open(fifo, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                .close();
+    }
+
+    /** The server accepts no connection, so an upload blocks once it has filled the socket buffers. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void stalledUploadTimesOut() throws IOException {
+        try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                ObjectStore store = new S3Store(createLocation(server.getLocalPort()), Duration.ofMillis(300))) {
+            assertThatThrownBy(() -> store.putObject("a/1", ByteString.copyFrom(new byte[32 << 20])))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("timeout");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"aws.useFipsEndpoint", "aws.useDualstackEndpoint"})
+    void bucketIgnoresTheEndpointVariantsOfTheHost(String propertyName) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.sendResponseHeaders(200, CONTENT.size());
+                    CONTENT.writeTo(exchange.getResponseBody());
+                    exchange.close();
+                });
+        server.start();
+        System.setProperty(propertyName, "true");
+        try (ObjectStore store = new S3Store(createLocation(server.getAddress().getPort()), S3Store.UPLOAD_TIMEOUT)) {
+            assertThat(store.readObject("a/1")).isEqualTo(CONTENT.toByteArray());
+        } finally {
+            System.clearProperty(propertyName);
+            server.stop(0);
+        }
+    }
+
+    private static S3Location createLocation(int port) {
+        return S3Location.newBuilder()
+                .setEndpoint("http://127.0.0.1:" + port)
+                .setRegion("us-east-1")
+                .setBucket("bucket")
+                .setAccessKeyId("test")
+                .setSecretAccessKey("test")
+                .build();
     }
 
     /** The property is {@code ENDPOINT,BUCKET,ACCESS_KEY,SECRET_KEY} of a test server. */

@@ -9,6 +9,7 @@ import io.kopra.backup.BackupVerifier;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ZipStore;
 import io.kopra.cli.framework.CommandResult;
@@ -19,9 +20,9 @@ import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +42,8 @@ import picocli.CommandLine.Option;
 public final class BackupCommand {
     private BackupCommand() {}
 
-    /** {@code sizeBytes} counts the compressed chunks, and {@code writtenBytes} those that no earlier backup has. */
+    /** {@code sizeBytes} counts the compressed chunks, and {@code writtenBytes} those that no earlier backup has.
+     * {@code createdAt} is the time of the cut. Only {@code create} sets {@code isResumed}. */
     private record Summary(
             String backupId,
             String clusterId,
@@ -52,8 +54,13 @@ public final class BackupCommand {
             long rowCount,
             long uncompressedBytes,
             long sizeBytes,
-            long writtenBytes) {
+            long writtenBytes,
+            @Nullable Boolean isResumed) {
         Summary(BackupManifest manifest, boolean isFinished) {
+            this(manifest, isFinished, null);
+        }
+
+        Summary(BackupManifest manifest, boolean isFinished, @Nullable Boolean isResumed) {
             this(
                     manifest.getBackupId(),
                     manifest.getClusterId(),
@@ -64,7 +71,8 @@ public final class BackupCommand {
                     manifest.getRowCount(),
                     manifest.getUncompressedBytes(),
                     manifest.getTotalBytes(),
-                    manifest.getWrittenBytes());
+                    manifest.getWrittenBytes(),
+                    isResumed);
         }
 
         String formatText() {
@@ -113,15 +121,17 @@ public final class BackupCommand {
                 ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
                 TaskRunner runner = options.createClusterRunner(repository, client, control, 0, terminal);
                 BackupCreator creator = new BackupCreator(control, repository, runner, terminal::printProgress);
-                BackupManifest manifest = groupId == null
-                        ? creator.copyCluster(isFull, /* isResumable= */ options.file == null)
-                        : creator.copyGroup(groupId);
                 if (repository.store() instanceof ZipStore file) {
+                    var _ = groupId == null ? creator.copyClusterToFile() : creator.copyGroup(groupId);
                     file.finishFile();
                     return verifyBackup(repository.openBackup(null), options, terminal);
                 }
-                Summary summary = new Summary(manifest, true);
-                return CommandResult.createSuccess(summary, summary.formatText());
+                BackupCreator.Result result = creator.copyCluster(isFull);
+                Summary summary = new Summary(result.manifest(), true, result.isResumed());
+                return CommandResult.createSuccess(
+                        summary,
+                        summary.formatText()
+                                + (result.isResumed() ? ". It was resumed, so it lacks the commits since then" : ""));
             }
         }
     }
@@ -151,17 +161,26 @@ public final class BackupCommand {
         @Override
         public CommandResult runCommand(Terminal terminal) {
             try (Repository repository = options.openRepository()) {
-                List<String> finishedIds = repository.listFinishedIds();
-                List<Summary> summaries = repository.listStartedIds().stream()
-                        .map(id -> finishedIds.contains(id)
-                                ? new Summary(repository.openBackup(id).getManifest(), true)
-                                : new Summary(repository.readStartedManifest(id), false))
-                        .toList();
+                Repository.Catalog catalog = repository.readCatalog();
+                List<Summary> summaries = new ArrayList<>();
+                List<String> damagedIds = new ArrayList<>();
+                List<String> lines = new ArrayList<>();
+                for (String backupId : catalog.ids()) {
+                    BackupManifest manifest = repository.findIntactManifest(catalog, backupId);
+                    if (manifest != null) {
+                        summaries.add(
+                                new Summary(manifest, catalog.finishedIds().contains(backupId)));
+                        lines.add(summaries.getLast().formatText());
+                    } else if (repository.hasBackup(backupId)) {
+                        damagedIds.add(backupId);
+                        lines.add("Backup %s: its manifest is damaged, or of a later release".formatted(backupId));
+                    }
+                }
                 return CommandResult.createSuccess(
-                        Map.of("backups", summaries),
-                        summaries.isEmpty()
+                        Map.of("backups", summaries, "unreadable_backup_ids", damagedIds),
+                        lines.isEmpty()
                                 ? Text.escapeText(repository.store() + " has no backup")
-                                : summaries.stream().map(Summary::formatText).collect(Collectors.joining("\n")));
+                                : String.join("\n", lines));
             }
         }
     }
@@ -179,10 +198,14 @@ public final class BackupCommand {
         @Override
         public CommandResult runCommand(Terminal terminal) {
             try (Repository repository = options.openRepository()) {
-                int packCount = repository.deleteBackup(backupId);
+                BackupDeleter.Result result = new BackupDeleter(repository).deleteBackup(backupId);
+                String text = "Deleted backup %s and %,d packs".formatted(backupId, result.deletedPackCount());
+                String reason = result.keptPacksReason();
                 return CommandResult.createSuccess(
-                        Map.of("backup_id", backupId, "deleted_pack_count", packCount),
-                        "Deleted backup %s and %,d packs".formatted(backupId, packCount));
+                        result,
+                        reason == null
+                                ? text
+                                : Text.escapeText("%s. A later delete frees its space: %s".formatted(text, reason)));
             }
         }
     }

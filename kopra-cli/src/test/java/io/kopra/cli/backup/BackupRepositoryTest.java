@@ -5,15 +5,18 @@ import static io.kopra.cli.backup.BackupRestoreTest.readCount;
 import static io.kopra.cli.backup.BackupRestoreTest.waitUntil;
 import static io.kopra.cli.backup.GatedIncrement.COUNT_KEY;
 import static io.kopra.cli.backup.TestCluster.TIMEOUT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
+import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.QueueMessage;
@@ -21,8 +24,12 @@ import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Writes;
 import io.kopra.backup.BackupCreator;
+import io.kopra.backup.BackupVerifier;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.TaskRunner;
+import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.BackupDeleter;
+import io.kopra.backup.repository.CutLease;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.storage.ObjectStore;
@@ -31,6 +38,9 @@ import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,6 +51,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,7 +184,10 @@ class BackupRepositoryTest {
         addToCount("account1", 5);
         Files.delete(blockingFile);
 
-        cluster.runBackupCommand(0, "create", repository);
+        assertThat(cluster.runBackupCommand(0, "create", repository)
+                        .get("is_resumed")
+                        .getAsBoolean())
+                .isTrue();
         cluster.runBackupCommand(0, "restore", repository, "--group=account1");
 
         assertThat(readCount(client, "account1")).isZero();
@@ -193,7 +207,7 @@ class BackupRepositoryTest {
     @Test
     void backupThatIsDeletedWhileItRunsDoesNotFinish() throws IOException {
         assertThatThrownBy(() -> createBackup(() -> {
-                    String backupId = openRepository().listStartedIds().getFirst();
+                    String backupId = openRepository().readCatalog().ids().getFirst();
                     cluster.runOffline(0, "delete", repository, "--backup=" + backupId);
                 }))
                 .hasMessageContaining("has no started backup");
@@ -241,25 +255,185 @@ class BackupRepositoryTest {
         assertThat(readCount(client, "account1")).isEqualTo(5);
     }
 
+    @Test
+    void damagedPackIsNotReusedEvenIfNobodyHasReadIt() throws IOException {
+        putRandomRows(new Random(1), IntStream.range(0, 200));
+        cluster.runBackupCommand(0, "create", repository);
+        for (Path pack : listFiles(root.resolve("packs"))) {
+            invertBit(pack);
+        }
+        putRandomRows(new Random(2), IntStream.of(200));
+
+        cluster.runBackupCommand(0, "create", repository);
+
+        cluster.runOffline(0, "verify", repository);
+    }
+
+    @Test
+    void missingPackOrDamagedIndexIsNotReused() throws IOException {
+        cluster.runBackupCommand(0, "create", repository);
+        Files.delete(listFiles(root.resolve("packs")).getFirst());
+        cluster.runBackupCommand(0, "create", repository);
+        cluster.runOffline(0, "verify", repository);
+
+        for (Path index : listFiles(root.resolve("indexes"))) {
+            invertBit(index);
+        }
+        cluster.runBackupCommand(0, "create", repository);
+        cluster.runOffline(0, "verify", repository);
+    }
+
+    @Test
+    void fullBackupDoesNotResumeAnIncrementalOne() {
+        cluster.runBackupCommand(0, "create", repository);
+        assertThatThrownBy(() -> createBackup(() -> {
+                    throw new IllegalStateException("stopped");
+                }))
+                .hasMessage("stopped");
+
+        JsonObject full = cluster.runBackupCommand(0, "create", repository, "--full");
+
+        assertThat(full.get("written_bytes")).isEqualTo(full.get("size_bytes"));
+        assertThat(full.get("is_resumed").getAsBoolean()).isFalse();
+    }
+
+    @Test
+    void secondCommandDoesNotJoinARunningBackup() throws IOException {
+        createBackup(() -> assertThat(
+                        cluster.runBackupCommand(1, "create", repository).toString())
+                .contains("Another backup is running"));
+
+        cluster.runOffline(0, "verify", repository);
+    }
+
+    @Test
+    void cutOfACommandThatStoppedBeforeItsManifestIsReplaced() throws IOException {
+        try (AdminClient admin = openAdminClient();
+                Repository target = openRepository();
+                CutLease _ = CutLease.acquireLease(target, 7, CutLease.TIMEOUT)) {
+            createControl(admin).submitChange(BackupChange.Kind.START_CUT, 7);
+        }
+
+        cluster.runBackupCommand(0, "create", repository);
+
+        assertThat(root.resolve("leases")).isEmptyDirectory();
+    }
+
+    @Test
+    void backupWithDamagedManifestsBlocksNoCommand() throws IOException {
+        JsonObject damaged = cluster.runBackupCommand(0, "create", repository);
+        invertBit(listFiles(root.resolve("started")).getFirst());
+        cluster.runBackupCommand(0, "restore", repository, "--all");
+        invertBit(listFiles(root.resolve("finished")).getFirst());
+        for (String directoryName : List.of("started", "finished", "indexes", "packs")) {
+            Files.writeString(root.resolve(directoryName).resolve("README"), "foreign");
+        }
+
+        assertThat(cluster.runOffline(0, "list", repository).getAsJsonArray("unreadable_backup_ids"))
+                .containsExactly(damaged.get("backup_id"));
+        cluster.runBackupCommand(0, "create", repository);
+        cluster.runOffline(0, "delete", repository, formatIdOption(damaged));
+
+        cluster.runOffline(0, "verify", repository);
+        assertThat(root.resolve("packs/README")).exists();
+    }
+
+    /** The failure has taken effect in every second run, as after a lost response. */
+    @Test
+    @Timeout(600)
+    void failureOfEachRepositoryOperationLeavesFinishedBackupsIntact() throws IOException {
+        String previousId = cluster.runBackupCommand(0, "create", repository)
+                .get("backup_id")
+                .getAsString();
+        int failureCount = 0;
+        for (int run = 0; run == failureCount; run++) {
+            addToCount("account1", 1);
+            AtomicInteger remainingCount = new AtomicInteger(run / 2);
+            boolean hasEffect = run % 2 == 1;
+            try (Repository intact = openRepository()) {
+                ObjectStore failing = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                    if (method.getDeclaringClass() == Object.class || remainingCount.getAndDecrement() != 0) {
+                        return invokeMethod(intact.store(), method, arguments);
+                    }
+                    if (hasEffect) {
+                        invokeMethod(intact.store(), method, arguments);
+                    }
+                    throw new UncheckedIOException(new IOException("injected"));
+                });
+                try {
+                    createBackup(new Repository(failing), () -> {});
+                } catch (UncheckedIOException exception) {
+                    assertThat(exception).hasMessageContaining("injected");
+                    verifyFinishedBackups(intact);
+                    createBackup(intact, () -> {});
+                }
+                failureCount += remainingCount.get() < 0 ? 1 : 0;
+                new BackupDeleter(intact).deleteBackup(previousId);
+                verifyFinishedBackups(intact);
+                previousId = intact.readCatalog().finishedIds().getLast();
+            }
+        }
+        assertThat(failureCount).isGreaterThan(60);
+        cluster.runBackupCommand(0, "restore", repository, "--group=account1");
+        assertThat(readCount(client, "account1")).isEqualTo(failureCount + 1);
+    }
+
+    private static @Nullable Object invokeMethod(ObjectStore store, Method method, Object[] arguments)
+            throws Throwable {
+        try {
+            return method.invoke(store, arguments);
+        } catch (InvocationTargetException exception) {
+            throw requireNonNull(exception.getCause());
+        }
+    }
+
+    private void verifyFinishedBackups(Repository source) {
+        for (String backupId : source.readCatalog().finishedIds()) {
+            Backup backup = source.openBackup(backupId);
+            assertThat(backup.getManifest().getGroupCount()).isEqualTo(ACCOUNTS.size());
+            BackupVerifier.verifyBackup(backup, createLocalRunner(source), _ -> {});
+        }
+    }
+
+    private static void invertBit(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+    }
+
     /** Runs {@code afterCopying} between the last task and the manifest. */
     private void createBackup(Runnable afterCopying) throws IOException {
-        try (AdminClient admin = new AdminClient(ClientConfig.loadFile(directory.resolve("original.yaml")));
-                Repository target = openRepository()) {
-            ClusterControl control =
-                    new ClusterControl(admin, admin.fetchShardMap(TIMEOUT).join(), TIMEOUT);
-            BackupTask template = BackupTask.newBuilder()
-                    .setRequestTimeoutMillis((int) TIMEOUT.toMillis())
-                    .build();
+        try (Repository target = openRepository()) {
+            createBackup(target, afterCopying);
+        }
+    }
+
+    private void createBackup(Repository target, Runnable afterCopying) throws IOException {
+        try (AdminClient admin = openAdminClient()) {
             AtomicBoolean hasCopied = new AtomicBoolean();
             Consumer<String> progressPrinter = line -> {
                 if (line.matches("Copying .* (\\d+) of \\1 shards") && !hasCopied.getAndSet(true)) {
                     afterCopying.run();
                 }
             };
-            TaskRunner runner = TaskRunner.createLocalRunner(template, () -> target, () -> client);
-            new BackupCreator(control, target, runner, progressPrinter)
-                    .copyCluster(/* isFull= */ false, /* isResumable= */ true);
+            new BackupCreator(createControl(admin), target, createLocalRunner(target), progressPrinter)
+                    .copyCluster(/* isFull= */ false);
         }
+    }
+
+    private TaskRunner createLocalRunner(Repository target) {
+        BackupTask template = BackupTask.newBuilder()
+                .setRequestTimeoutMillis((int) TIMEOUT.toMillis())
+                .build();
+        return TaskRunner.createLocalRunner(template, () -> target, () -> client);
+    }
+
+    private AdminClient openAdminClient() throws IOException {
+        return new AdminClient(ClientConfig.loadFile(directory.resolve("original.yaml")));
+    }
+
+    private static ClusterControl createControl(AdminClient admin) {
+        return new ClusterControl(admin, admin.fetchShardMap(TIMEOUT).join(), TIMEOUT);
     }
 
     private Repository openRepository() {

@@ -4,6 +4,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupState;
+import io.kopra.api.proto.BackupStateOrBuilder;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ShardMap;
 import java.util.List;
@@ -62,6 +63,7 @@ final class BackupChanges {
                 next.setIsRestoring(false);
             }
             case CANCEL -> {
+                checkNoLaterStart(state, change);
                 clearCut(next);
                 if (state.getIsRestoring()) {
                     next.setIsRestoring(false).clearRestoreRunId();
@@ -94,10 +96,15 @@ final class BackupChanges {
     }
 
     private static BackupState.Builder countStart(BackupState.Builder state, BackupChange change) {
+        checkNoLaterStart(state, change);
+        return state.setStartCount(state.getStartCount() + 1);
+    }
+
+    /** A delayed copy of a request must not affect a run that its sender has not seen. */
+    private static void checkNoLaterStart(BackupStateOrBuilder state, BackupChange change) {
         requireTrue(
                 change.getObservedState().getStartCount() == state.getStartCount(),
                 "Another backup or restore has started meanwhile");
-        return state.setStartCount(state.getStartCount() + 1);
     }
 
     private static void recordCut(BackupState.Builder state) {

@@ -50,6 +50,18 @@ class BackupChangesTest {
                 .hasMessageContaining("meanwhile");
     }
 
+    @Test
+    void delayedCopyOfACancelEndsNoLaterRun() {
+        for (Kind start : new Kind[] {Kind.START_RESTORE, Kind.START_CUT}) {
+            BackupChange cancel = applyChange(Kind.CANCEL, 0);
+            assertThat(BackupChanges.applyChange(shardMap, cancel)).isSameAs(shardMap);
+            applyChange(start, 1);
+
+            assertThatThrownBy(() -> BackupChanges.applyChange(shardMap, cancel))
+                    .hasMessageContaining("meanwhile");
+        }
+    }
+
     private BackupChange applyChange(Kind kind, long runId) {
         BackupChange change = BackupChange.newBuilder()
                 .setKind(kind)

@@ -95,7 +95,7 @@ public final class BackupTasks {
         return repositories.callWithResource(task.getLocation(), repository -> {
             if (!task.hasRelease() && !task.hasReleasePartition()) {
                 // Fails if this node's directory is not the one that the command sees.
-                repository.readStartedManifest(task.getBackupId());
+                repository.checkBackupExists(task.getBackupId());
             }
             if (PartitionExecutor.isPartitionTask(task)) {
                 return dispatchersByBackupId.callWithResource(

@@ -1,0 +1,173 @@
+package io.kopra.backup.repository;
+
+import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.GarbageList;
+import io.kopra.api.proto.PartitionIndex;
+import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ConcurrentTasks;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes a backup by writing its tombstone, and then removes the objects that no other backup uses, including those
+ * that earlier deletes have left. It may stop or pause at any point, and run beside any other command. {@link
+ * BackupWriter} has the reason.
+ */
+public record BackupDeleter(Repository repository) {
+    private static final int MAX_CONCURRENT_DELETES = 32;
+
+    /** {@code keptPacksReason} is null unless a later delete has to remove the unused packs. */
+    public record Result(
+            String backupId, int deletedPackCount, @Nullable String keptPacksReason) {}
+
+    /** Refuses to delete a finished backup while another may be running, which probably reuses its packs. */
+    public Result deleteBackup(String backupId) {
+        Repository.Catalog catalog = repository.readCatalog();
+        if (!catalog.ids().contains(backupId) && !catalog.deletedIds().contains(backupId)) {
+            throw repository.createNotFoundException(Repository.STARTED, backupId);
+        }
+        boolean isFinished = catalog.finishedIds().contains(backupId);
+        if (isFinished) {
+            checkNoBackupIsRunning(catalog);
+        }
+        repository.putMarker(Repository.DELETED + "/" + backupId);
+        removeDeletedBackups();
+        int packCount;
+        try {
+            packCount = removeUnusedPacks();
+        } catch (BackupException exception) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw exception;
+            }
+            return new Result(backupId, 0, exception.getMessage());
+        }
+        // The command of an unfinished backup may still write its manifest, at any later time.
+        if (isFinished) {
+            repository.store().deleteObject(Repository.DELETED + "/" + backupId);
+        }
+        return new Result(backupId, packCount, null);
+    }
+
+    /** A cluster runs one backup at a time, so only its latest one can be running. */
+    private void checkNoBackupIsRunning(Repository.Catalog catalog) {
+        Set<String> unfinishedIds = new HashSet<>(catalog.ids());
+        unfinishedIds.removeAll(catalog.finishedIds());
+        Set<String> laterClusterIds = new HashSet<>();
+        for (String backupId : catalog.ids().reversed()) {
+            if (unfinishedIds.isEmpty()) {
+                return;
+            }
+            boolean isUnfinished = unfinishedIds.remove(backupId);
+            BackupManifest manifest = repository.findIntactManifest(catalog, backupId);
+            if (manifest != null && laterClusterIds.add(manifest.getClusterId()) && isUnfinished) {
+                throw new BackupException(
+                        "UNAVAILABLE",
+                        "Backup %s is unfinished; finish or delete it before deleting another".formatted(backupId));
+            }
+        }
+    }
+
+    /** Removes the manifests and indexes of the backups with a tombstone, and indexes that arrived after a delete. */
+    private void removeDeletedBackups() {
+        // Before the catalog, because a backup's manifest is older than its indexes.
+        List<IndexName> indexNames = repository.listIndexNames();
+        Repository.Catalog catalog = repository.readCatalog();
+        for (String directoryName : List.of(Repository.FINISHED, Repository.STARTED)) {
+            deleteObjects(repository.listIds(directoryName).stream()
+                    .filter(catalog.deletedIds()::contains)
+                    .map(backupId -> directoryName + "/" + backupId));
+        }
+        List<String> absentIds = indexNames.stream()
+                .map(IndexName::backupId)
+                .distinct()
+                .filter(backupId -> !catalog.ids().contains(backupId) && !repository.hasBackup(backupId))
+                .toList();
+        deleteObjects(indexNames.stream()
+                .filter(name -> absentIds.contains(name.backupId()))
+                .map(IndexName::formatName));
+    }
+
+    /** Returns their number. Throws {@link BackupException} before it removes any, if it is in doubt. */
+    private int removeUnusedPacks() {
+        // Before the packs, so that a pack that they name and that is not listed is gone for good.
+        List<Long> earlierListIds = repository.listNumbers(Repository.GARBAGE);
+        List<Long> damagedPackIds = repository.listNumbers(Repository.DAMAGED);
+        Set<Long> remainingIds = repository.listPackSizes().keySet();
+        Set<Long> unusedIds = new HashSet<>(remainingIds);
+        Set<IndexName> readNames = new HashSet<>();
+        excludeUsedPacks(unusedIds, readNames);
+        if (!unusedIds.isEmpty()) {
+            String listName = Repository.formatNumberedName(Repository.GARBAGE, new SecureRandom().nextLong());
+            repository.putMessage(
+                    listName, GarbageList.newBuilder().addAllPackIds(unusedIds).build());
+            try {
+                excludeUsedPacks(unusedIds, readNames);
+            } catch (BackupException exception) {
+                repository.store().deleteObject(listName);
+                throw exception;
+            }
+            deleteObjects(unusedIds.stream().map(Repository::formatPackName));
+            repository.store().deleteObject(listName);
+            unusedIds.forEach(remainingIds::remove);
+        }
+        deleteObjects(damagedPackIds.stream()
+                .filter(packId -> !remainingIds.contains(packId))
+                .map(packId -> Repository.formatNumberedName(Repository.DAMAGED, packId)));
+        deleteObjects(earlierListIds.stream()
+                .filter(listId -> isObsolete(listId, remainingIds))
+                .map(listId -> Repository.formatNumberedName(Repository.GARBAGE, listId)));
+        return unusedIds.size();
+    }
+
+    /** The delete that wrote a list may only be paused, so the list stays while one of its packs exists. */
+    private boolean isObsolete(long listId, Set<Long> existingPackIds) {
+        List<Long> packIds = BackupException.findIntact(() -> repository.readGarbageList(listId));
+        return packIds == null || packIds.stream().noneMatch(existingPackIds::contains);
+    }
+
+    /**
+     * Removes the packs of every index outside {@code readNames} from {@code packIds}. That includes an index that no
+     * manifest names, which a command that is about to finish the backup may have chosen.
+     */
+    private void excludeUsedPacks(Set<Long> packIds, Set<IndexName> readNames) {
+        Set<IndexName> names = new HashSet<>(repository.listIndexNames());
+        Repository.Catalog catalog = repository.readCatalog();
+        checkNoBackupIsRunning(catalog);
+        catalog.finishedIds().forEach(backupId -> addNamedIndexes(backupId, names));
+        for (IndexName name : names) {
+            if (!catalog.deletedIds().contains(name.backupId()) && readNames.add(name)) {
+                PartitionIndex index = repository.findIndex(name);
+                if (index != null) {
+                    index.getGroupsList()
+                            .forEach(group -> group.getPackIdsList().forEach(packIds::remove));
+                } else if (repository.hasBackup(name.backupId())) {
+                    throw BackupException.createDamageException(
+                            repository.store(),
+                            "backup %s lacks index %d".formatted(name.backupId(), name.partition()));
+                }
+            }
+        }
+    }
+
+    /** Adds the indexes that a finished backup needs, whether or not a listing has them. */
+    private void addNamedIndexes(String backupId, Collection<IndexName> names) {
+        try {
+            Backup backup = repository.openBackup(backupId);
+            backup.listPartitions()
+                    .forEach(partition -> names.add(IndexName.getName(backup.getManifest(), partition.index())));
+        } catch (BackupException exception) {
+            if (repository.hasBackup(backupId)) {
+                throw exception;
+            }
+        }
+    }
+
+    private void deleteObjects(Stream<String> names) {
+        ConcurrentTasks.runForEach(names.toList(), MAX_CONCURRENT_DELETES, repository.store()::deleteObject);
+    }
+}

@@ -7,6 +7,7 @@ public final class CallControl {
     private final boolean isSuspected;
     private final Runnable snapshotReleaser;
     private volatile boolean isCancelled;
+    private volatile boolean isIsolated;
     private volatile @Nullable Runnable cancellationHandler;
 
     public CallControl(boolean isSuspected) {
@@ -21,6 +22,15 @@ public final class CallControl {
     /** Returns whether the call is likely to kill the node, or could thereby stop a majority. */
     public boolean isSuspected() {
         return isSuspected;
+    }
+
+    /** Says that the call runs in a child process, which applies the timeout. */
+    public void markIsolated() {
+        isIsolated = true;
+    }
+
+    public boolean isIsolated() {
+        return isIsolated;
     }
 
     public boolean isCancelled() {

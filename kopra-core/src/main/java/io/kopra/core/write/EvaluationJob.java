@@ -199,6 +199,9 @@ final class EvaluationJob {
             timedIndex = index;
             return null;
         }
+        CallControl control = runningCall;
+        // The node's time for a child process's reads is not the procedure's.
+        timer.setTimeoutEnabled(control == null || !control.isIsolated());
         EvaluationTimer.Status status = timer.sampleWorker(tickNanos, timeoutNanos);
         return status == EvaluationTimer.Status.RUNNING
                 ? null

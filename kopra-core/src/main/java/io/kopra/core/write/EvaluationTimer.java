@@ -20,6 +20,7 @@ public final class EvaluationTimer {
 
     private final ThreadClock workerClock;
     private final boolean runsProcedure;
+    private boolean isTimeoutEnabled = true;
     private long lastCpuNanos;
     private long chargedNanos;
     private long stalledNanos;
@@ -31,6 +32,16 @@ public final class EvaluationTimer {
         lastCpuNanos = workerClock.getCpuNanos();
     }
 
+    /** A write whose timeout is disabled can still stall. */
+    void setTimeoutEnabled(boolean isTimeoutEnabled) {
+        this.isTimeoutEnabled = isTimeoutEnabled;
+    }
+
+    /** Charges nothing for the time since the previous sample. */
+    public void skipTick() {
+        lastCpuNanos = workerClock.getCpuNanos();
+    }
+
     /** Accounts for one tick. A tick that is late, as after a pause of the process, still counts as {@code tickNanos}. */
     public Status sampleWorker(long tickNanos, long timeoutNanos) {
         long cpuNanos = workerClock.getCpuNanos();
@@ -38,7 +49,7 @@ public final class EvaluationTimer {
         lastCpuNanos = cpuNanos;
         chargedNanos += addedNanos;
         stalledNanos = addedNanos > 0 ? 0 : stalledNanos + tickNanos;
-        if (runsProcedure && chargedNanos > timeoutNanos) {
+        if (runsProcedure && isTimeoutEnabled && chargedNanos > timeoutNanos) {
             return Status.TIMED_OUT;
         }
         return stalledNanos > STALL_FACTOR * timeoutNanos ? Status.STALLED : Status.RUNNING;

@@ -64,6 +64,29 @@ class EvaluationTimerTest {
         assertThat(runTicks(STALL_TICK_COUNT + 1, 0)).endsWith(RUNNING, STALLED);
     }
 
+    @Test
+    void neverTimesOutWhileItsTimeoutIsDisabled() {
+        long[] cpuNanos = {0};
+        EvaluationTimer isolatedTimer = new EvaluationTimer(
+                new ThreadClock() {
+                    @Override
+                    public long getCpuNanos() {
+                        return cpuNanos[0] += 100;
+                    }
+
+                    @Override
+                    public boolean isBlockedByJob() {
+                        return false;
+                    }
+                },
+                true);
+
+        isolatedTimer.setTimeoutEnabled(false);
+        assertThat(isolatedTimer.sampleWorker(100, 10)).isEqualTo(EvaluationTimer.Status.RUNNING);
+        isolatedTimer.setTimeoutEnabled(true);
+        assertThat(isolatedTimer.sampleWorker(100, 10)).isEqualTo(EvaluationTimer.Status.TIMED_OUT);
+    }
+
     private List<EvaluationTimer.Status> runTicks(int tickCount, long cpuNanosPerTick) {
         return Stream.generate(() -> {
                     clock.cpuNanos += cpuNanosPerTick;

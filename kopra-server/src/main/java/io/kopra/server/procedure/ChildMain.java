@@ -2,6 +2,7 @@ package io.kopra.server.procedure;
 
 import io.kopra.api.Procedure;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.net.StandardProtocolFamily;
@@ -19,12 +20,19 @@ import java.util.concurrent.Executors;
 
 /** The child process in which a node runs the calls that could kill it. */
 public final class ChildMain {
+    /** Ends the line of output that says that the process accepts calls. */
+    static final String READY_MARKER = "kopra-child-process-ready";
+
+    static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
     private static final Duration TICK = Duration.ofMillis(200);
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** After this long, a static initializer counts toward the timeout, so that the calls behind it do not accumulate. */
+    private static final Duration MAX_INITIALIZER_TIME = Duration.ofMinutes(2);
 
     private static final double MAX_OLD_GENERATION_FRACTION = 0.95;
 
-    /** Code runs cold here, and without the optimizing compiler. */
+    /** Code runs cold here, and each read is a round trip. */
     private static final int TIMEOUT_FACTOR = 2;
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -32,13 +40,17 @@ public final class ChildMain {
     private final Path socketFile;
     private final Duration timeout;
     private final Map<String, Procedure> procedures;
-    private volatile long lastCallNanos = System.nanoTime();
+    private volatile long lastCallNanos;
+
+    /** A procedure may replace {@link System#out} while it loads. */
+    private final PrintStream standardOutput = System.out;
 
     private ChildMain(String[] arguments) throws IOException {
         socketFile = Path.of(arguments[0]);
         timeout = Duration.parse(arguments[1]).multipliedBy(TIMEOUT_FACTOR);
         procedures = Procedures.loadProcedures(
                 Arrays.stream(arguments).skip(2).map(Path::of).toList());
+        lastCallNanos = System.nanoTime();
     }
 
     /** The arguments are the socket file, the procedure timeout, and the jars. */
@@ -64,7 +76,7 @@ public final class ChildMain {
     private boolean acceptCalls() throws IOException {
         try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             server.bind(UnixDomainSocketAddress.of(socketFile));
-            System.out.println();
+            standardOutput.println(READY_MARKER);
             while (true) {
                 ChildSession session = new ChildSession(new CallConnection(server.accept()));
                 sessions.add(session);
@@ -79,6 +91,7 @@ public final class ChildMain {
     /** Returns when the process is idle, or when a call is overdue, which only an exit is certain to stop. */
     private boolean timeCalls() throws InterruptedException {
         boolean hasOverdueCall = false;
+        Duration initializerTime = Duration.ZERO;
         while (!hasOverdueCall
                 && (sessions.stream().anyMatch(ChildSession::isRunningCall)
                         || System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos())) {
@@ -86,8 +99,13 @@ public final class ChildMain {
             if (isHeapFull()) {
                 Runtime.getRuntime().halt(ChildProcess.OUT_OF_MEMORY_STATUS);
             }
+            initializerTime = sessions.stream().anyMatch(ChildSession::isInitializingClass)
+                    ? initializerTime.plus(TICK)
+                    : Duration.ZERO;
+            boolean isInitializingClass =
+                    initializerTime.isPositive() && initializerTime.compareTo(MAX_INITIALIZER_TIME) < 0;
             for (ChildSession session : sessions) {
-                hasOverdueCall |= session.abortIfOverdue(TICK, timeout);
+                hasOverdueCall |= session.abortIfOverdue(TICK, timeout, isInitializingClass);
             }
         }
         return hasOverdueCall;

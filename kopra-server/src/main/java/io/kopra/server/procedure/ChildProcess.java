@@ -1,7 +1,11 @@
 package io.kopra.server.procedure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.EvictingQueue;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
@@ -12,6 +16,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.logging.Logger;
 
 /** A JVM that runs {@link ChildMain}. It exits when the node does, and after a minute without a call. */
 final class ChildProcess {
@@ -19,6 +28,13 @@ final class ChildProcess {
     static final int OUT_OF_MEMORY_STATUS = 3;
 
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Logger LOGGER = Logger.getLogger(ChildProcess.class.getPackageName());
+    private static final Set<String> JVM_OPTION_VARIABLES =
+            Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+    private static final int MAX_REPORTED_LINES = 20;
+
+    /** A socket's path has at most 107 bytes, of which the last two names take up to 44. */
+    private static final int MAX_DIRECTORY_BYTES = 60;
 
     record Settings(List<Path> jars, Duration procedureTimeout, int heapMib) {}
 
@@ -26,16 +42,20 @@ final class ChildProcess {
     private final Path socketFile;
     private final Process process;
     private final Deque<CallConnection> idleConnections = new ArrayDeque<>();
+    private final FutureTask<Long> readyNanos = new FutureTask<>(this::readUntilReady);
+    private final AtomicBoolean hasRunCall = new AtomicBoolean();
+    private volatile boolean isStopped;
 
-    /** Returns when the process accepts calls. */
+    /** Starts the process. {@link #awaitStart} waits until it accepts calls. */
     ChildProcess(Settings settings) throws IOException {
         this.settings = settings;
-        // Only the node's user can enter a temporary directory.
-        socketFile = Files.createTempDirectory("kopra-procedures").resolve("socket");
+        socketFile = createSocketFilePath(Path.of(System.getProperty("java.io.tmpdir")));
+        ProcessBuilder builder = new ProcessBuilder(createCommand()).redirectErrorStream(true);
+        // The command has the options that a child needs. Others may bind the node's ports, or choose another
+        // collector.
+        builder.environment().keySet().removeAll(JVM_OPTION_VARIABLES);
         try {
-            process = new ProcessBuilder(createCommand())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start();
+            process = builder.start();
         } catch (IOException e) {
             deleteSocketFile(socketFile);
             throw e;
@@ -44,11 +64,56 @@ final class ChildProcess {
             deleteSocketFile(socketFile);
             closeIdleConnections();
         });
-        try (InputStream output = process.getInputStream()) {
-            if (output.read() < 0) {
-                throw new IOException("The process exited while it started");
+        Thread.ofPlatform().name("kopra-child-start").daemon().start(readyNanos);
+    }
+
+    /** Creates a directory that only the node's user can enter, and returns a path in it that a socket can have. */
+    static Path createSocketFilePath(Path temporaryDirectory) throws IOException {
+        boolean isShort = temporaryDirectory.toAbsolutePath().toString().getBytes(UTF_8).length <= MAX_DIRECTORY_BYTES;
+        return Files.createTempDirectory(isShort ? temporaryDirectory : Path.of("/tmp"), "kopra-procedures")
+                .resolve("socket");
+    }
+
+    /** Procedures and the JVM may print anything while the process starts. Later output is discarded. */
+    private long readUntilReady() throws IOException {
+        EvictingQueue<String> lastLines = EvictingQueue.create(MAX_REPORTED_LINES);
+        try (BufferedReader output = process.inputReader(UTF_8)) {
+            for (String line; (line = output.readLine()) != null; ) {
+                if (line.endsWith(ChildMain.READY_MARKER)) {
+                    return System.nanoTime();
+                }
+                lastLines.add(line);
             }
         }
+        String message = "A child process for procedures exited while it started: " + String.join("\n", lastLines);
+        if (!isStopped) {
+            LOGGER.severe(message);
+        }
+        throw new IOException(message);
+    }
+
+    /** Throws {@link IOException} with the last output of the process if that has exited instead. */
+    void awaitStart() throws IOException, InterruptedException {
+        try {
+            readyNanos.get();
+        } catch (ExecutionException e) {
+            throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+        }
+    }
+
+    /** Returns whether only the call that follows can end the started process. That is true at most once. */
+    boolean claimFirstCall() {
+        return !hasRunCall.getAndSet(true)
+                && System.nanoTime() - readyNanos.resultNow() < ChildMain.IDLE_TIMEOUT.toNanos() / 2;
+    }
+
+    void stopProcess() {
+        isStopped = true;
+        process.destroyForcibly();
+    }
+
+    boolean isStopped() {
+        return isStopped;
     }
 
     static void deleteSocketFile(Path socketFile) {
@@ -96,6 +161,14 @@ final class ChildProcess {
         return process.exitValue();
     }
 
+    /** The management agent's properties would make the child bind the node's JMX port. */
+    static List<String> selectInheritedOptions(List<String> nodeOptions) {
+        return nodeOptions.stream()
+                .filter(option -> option.matches("(?s)(-D|--add-|--enable-|--sun-misc-|-ea|-Xss).*"))
+                .filter(option -> !option.startsWith("-Dcom.sun.management."))
+                .toList();
+    }
+
     private List<String> createCommand() {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -107,14 +180,9 @@ final class ChildProcess {
                 "-XX:NewRatio=9",
                 // A failover starts this process when the machine has the least CPU time to spare.
                 "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                // The first byte on standard output says that the process is ready.
-                "-Xlog:disable",
-                "-XX:+DisplayVMOutputToStderr"));
-        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(option -> option.matches("(?s)(-D|--add-|--enable-|--sun-misc-|-ea).*"))
-                .forEach(command::add);
+                "-XX:-UsePerfData"));
+        command.addAll(
+                selectInheritedOptions(ManagementFactory.getRuntimeMXBean().getInputArguments()));
         command.addAll(List.of(
                 ChildMain.class.getName(),
                 socketFile.toString(),

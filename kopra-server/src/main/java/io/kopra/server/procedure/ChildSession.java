@@ -2,6 +2,7 @@ package io.kopra.server.procedure;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
@@ -11,6 +12,8 @@ import io.kopra.api.RowReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.proto.IsolatedCall;
 import io.kopra.core.proto.IsolatedEvent;
@@ -21,6 +24,8 @@ import io.kopra.server.reactor.SystemThreadClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +36,10 @@ final class ChildSession implements RowReader {
 
     private final CallConnection connection;
     private volatile @Nullable EvaluationTimer timer;
+    private volatile @Nullable SystemThreadClock threadClock;
+
+    /** How long static initializers have run during this call. Guarded by this. */
+    private Duration initializerTime = Duration.ZERO;
 
     ChildSession(CallConnection connection) {
         this.connection = connection;
@@ -40,8 +49,15 @@ final class ChildSession implements RowReader {
         return timer != null;
     }
 
+    boolean isInitializingClass() {
+        return isRunningCall()
+                && RunningCall.isInitializingClass(
+                        Objects.requireNonNull(threadClock).thread());
+    }
+
     /** Returns when the node closes the connection. */
     void runCalls(Map<String, Procedure> procedures, Runnable onCall) {
+        StackReserve.prepareThread();
         try (connection) {
             while (true) {
                 IsolatedCall call = connection.receiveMessage(IsolatedCall.parser());
@@ -49,8 +65,7 @@ final class ChildSession implements RowReader {
                 Procedure procedure = procedures.get(call.getCall().getName());
                 connection.sendMessage(
                         procedure == null
-                                ? createAbort(
-                                        ErrorCode.OVERLOADED, "The procedure jars have changed since the node started")
+                                ? createAbort(ErrorCode.OVERLOADED, "The child process lacks the procedure")
                                 : executeCall(procedure, call));
             }
         } catch (IOException _) {
@@ -61,7 +76,8 @@ final class ChildSession implements RowReader {
     private IsolatedEvent executeCall(Procedure procedure, IsolatedCall call) {
         IsolatedEvent.Builder event = IsolatedEvent.newBuilder();
         BufferedTransaction transaction = new BufferedTransaction(call.getGroupId(), call.getPosition(), this);
-        timer = new EvaluationTimer(new SystemThreadClock(Thread.currentThread()), true);
+        threadClock = SystemThreadClock.getCurrentClock();
+        timer = new EvaluationTimer(threadClock, true);
         try {
             ByteString value = Objects.requireNonNull(
                     procedure.execute(transaction, call.getCall().getArgument()), "The procedure returned null");
@@ -80,15 +96,32 @@ final class ChildSession implements RowReader {
         // An abort that followed the result would reach the connection's next call.
         synchronized (this) {
             timer = null;
+            initializerTime = Duration.ZERO;
         }
         boolean _ = Thread.interrupted();
         return event.build();
     }
 
-    /** Tells the node whether the call is still within {@code timeout}, and returns true if not. Called once per tick. */
-    synchronized boolean abortIfOverdue(Duration tick, Duration timeout) {
+    /**
+     * Tells the node whether the call is still within {@code timeout}, and returns true if the process must exit to end
+     * it. Called once per tick.
+     *
+     * @param isInitializingClass some call is in a static initializer, which would start again in every new process
+     */
+    synchronized boolean abortIfOverdue(Duration tick, Duration timeout, boolean isInitializingClass) {
         EvaluationTimer runningTimer = timer;
         if (runningTimer == null) {
+            return false;
+        }
+        if (isInitializingClass) {
+            runningTimer.skipTick();
+            initializerTime = initializerTime.plus(tick);
+            // The node repeats an aborted call, and meanwhile serves the group's other writes.
+            sendEvent(
+                    initializerTime.compareTo(timeout) > 0
+                            ? createAbort(
+                                    ErrorCode.OVERLOADED, "A static initializer delayed the call in a child process")
+                            : IsolatedEvent.getDefaultInstance());
             return false;
         }
         IsolatedEvent event = switch (runningTimer.sampleWorker(tick.toNanos(), timeout.toNanos())) {
@@ -99,12 +132,16 @@ final class ChildSession implements RowReader {
                         "The procedure ran for over %d ms in a child process".formatted(timeout.toMillis()));
             case STALLED -> createAbort(ErrorCode.OVERLOADED, "The call made no progress in a child process");
         };
+        sendEvent(event);
+        return event.hasAbort();
+    }
+
+    private void sendEvent(IsolatedEvent event) {
         try {
             connection.sendMessage(event);
         } catch (IOException _) {
             // The node has cancelled the call, which still runs until it ends or is overdue.
         }
-        return event.hasAbort();
     }
 
     private static IsolatedEvent createAbort(ErrorCode code, String message) {
@@ -115,21 +152,36 @@ final class ChildSession implements RowReader {
 
     @Override
     public @Nullable ByteString getValue(ByteString key) {
-        QueryResult result = executeQuery(Query.newBuilder().setGet(key));
-        return result.hasValue() ? result.getValue() : null;
+        return getValues(List.of(key)).getFirst();
+    }
+
+    @Override
+    public List<@Nullable ByteString> getValues(List<ByteString> keys) {
+        List<@Nullable ByteString> values = new ArrayList<>(keys.size());
+        for (List<ByteString> chunk : Lists.partition(keys, Limits.MAX_QUERIES)) {
+            ReadRequest.Builder read = ReadRequest.newBuilder();
+            chunk.forEach(key -> read.addQueries(Query.newBuilder().setGet(key)));
+            for (QueryResult result : executeRead(read)) {
+                values.add(result.hasValue() ? result.getValue() : null);
+            }
+        }
+        return values;
     }
 
     @Override
     public QueryResult scanRows(Scan scan) {
-        return executeQuery(Query.newBuilder().setScan(scan));
+        return executeRead(
+                        ReadRequest.newBuilder().addQueries(Query.newBuilder().setScan(scan)))
+                .getFirst();
     }
 
-    private QueryResult executeQuery(Query.Builder query) {
+    private List<QueryResult> executeRead(ReadRequest.Builder read) {
+        StackReserve.checkFreeStack();
         // An interrupt that the procedure has left pending would close the connection.
         boolean _ = Thread.interrupted();
         try {
-            connection.sendMessage(IsolatedEvent.newBuilder().setQuery(query).build());
-            return connection.receiveMessage(QueryResult.parser());
+            connection.sendMessage(IsolatedEvent.newBuilder().setRead(read).build());
+            return connection.receiveMessage(Response.parser()).getResultsList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

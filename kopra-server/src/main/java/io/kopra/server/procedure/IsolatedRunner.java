@@ -12,6 +12,7 @@ import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.IsolatedCall;
 import io.kopra.core.proto.IsolatedEvent;
@@ -25,6 +26,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,11 +102,32 @@ final class IsolatedRunner {
         }
     }
 
+    /** Logs the cause if the process cannot start. Does not wait for it. */
+    void startSharedProcess() {
+        try {
+            ChildProcess _ = getSharedProcess();
+        } catch (IOException e) {
+            Logger.getLogger(IsolatedRunner.class.getPackageName())
+                    .severe("Cannot start a child process for procedures: " + e);
+        }
+    }
+
+    synchronized void stopProcesses() {
+        Stream.of(sharedProcess, exclusiveProcess).filter(Objects::nonNull).forEach(ChildProcess::stopProcess);
+    }
+
     private synchronized ChildProcess getSharedProcess() throws IOException {
         if (sharedProcess == null || !sharedProcess.isAlive()) {
             sharedProcess = new ChildProcess(settings);
         }
         return sharedProcess;
+    }
+
+    private synchronized ChildProcess getExclusiveProcess() throws IOException {
+        if (exclusiveProcess == null || !exclusiveProcess.isAlive()) {
+            exclusiveProcess = new ChildProcess(settings);
+        }
+        return exclusiveProcess;
     }
 
     private ByteString runCallAlone(IsolatedCall call, Transaction transaction, Consumer<String> onFatalCall)
@@ -113,16 +137,18 @@ final class IsolatedRunner {
         }
         exclusiveLock.lockInterruptibly();
         try {
-            ByteString result = exclusiveProcess == null ? null : tryRunCall(exclusiveProcess, call, transaction);
-            if (result != null) {
-                return result;
-            }
-            ChildProcess process = new ChildProcess(settings);
-            exclusiveProcess = process;
-            result = tryRunCall(process, call, transaction);
-            if (result != null) {
-                return result;
-            }
+            ChildProcess process;
+            boolean isFirstCall;
+            do {
+                // A process outlives the cancelled call that started it, so a slow start is not repeated.
+                process = getExclusiveProcess();
+                process.awaitStart();
+                isFirstCall = process.claimFirstCall();
+                ByteString result = tryRunCall(process, call, transaction);
+                if (result != null) {
+                    return result;
+                }
+            } while (!isFirstCall);
             onFatalCall.accept("A call ended its child process with status " + process.getExitStatus());
             throw process.hasExhaustedHeap()
                     ? new KopraException(
@@ -137,6 +163,7 @@ final class IsolatedRunner {
     /** Returns null, with {@code transaction} unchanged, if {@code process} has exited. */
     private static @Nullable ByteString tryRunCall(ChildProcess process, IsolatedCall call, Transaction transaction)
             throws IOException, InterruptedException {
+        process.awaitStart();
         CallConnection connection = null;
         boolean hasResult = false;
         try {
@@ -146,7 +173,13 @@ final class IsolatedRunner {
                 IsolatedEvent event = connection.receiveMessage(IsolatedEvent.parser());
                 switch (event.getKindCase()) {
                     case KIND_NOT_SET -> {}
-                    case QUERY -> connection.sendMessage(executeQuery(event.getQuery(), transaction));
+                    case READ -> {
+                        Response.Builder response = Response.newBuilder();
+                        event.getRead()
+                                .getQueriesList()
+                                .forEach(query -> response.addResults(executeQuery(query, transaction)));
+                        connection.sendMessage(response.build());
+                    }
                     case FAILURE -> throw decodeFailure(event.getFailure());
                     case ABORT ->
                         throw new ProcedureAbortedException(
@@ -159,7 +192,7 @@ final class IsolatedRunner {
                 }
             }
         } catch (IOException e) {
-            if (process.awaitExit()) {
+            if (process.awaitExit() && !process.isStopped()) {
                 return null;
             }
             throw e;

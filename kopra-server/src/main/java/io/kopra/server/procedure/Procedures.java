@@ -18,8 +18,9 @@ import java.util.jar.JarFile;
 /** The procedures on the class path and in the configured jars, each with its limits and metrics. */
 public final class Procedures implements Closeable {
     private final Map<String, SupervisedProcedure> proceduresByName = new TreeMap<>();
+    private final IsolatedRunner isolatedRunner;
 
-    /** {@code stateDirectory} keeps the quarantines across restarts. */
+    /** {@code stateDirectory} keeps the quarantines across restarts, and the copies of {@code jars}. */
     public Procedures(List<Path> jars, Duration timeout, Path stateDirectory, MeterRegistry registry)
             throws IOException {
         this(
@@ -32,9 +33,9 @@ public final class Procedures implements Closeable {
 
     Procedures(List<Path> jars, Duration timeout, Path stateDirectory, MeterRegistry registry, MemoryLimits limits)
             throws IOException {
-        IsolatedRunner isolatedRunner =
-                new IsolatedRunner(new ChildProcess.Settings(jars, timeout, limits.getChildHeapMib()));
-        loadProcedures(jars)
+        List<Path> copies = JarCopies.copyJars(jars, stateDirectory.resolve("jars"));
+        isolatedRunner = new IsolatedRunner(new ChildProcess.Settings(copies, timeout, limits.getChildHeapMib()));
+        loadProcedures(copies)
                 .forEach((name, procedure) -> proceduresByName.put(
                         name,
                         new SupervisedProcedure(
@@ -43,6 +44,11 @@ public final class Procedures implements Closeable {
                                 isolatedRunner,
                                 new ProcedureMetrics(name, registry),
                                 stateDirectory)));
+        if (!jars.isEmpty()) {
+            // The first call that needs a child process may come during an outage, which is too late to learn of a
+            // failure.
+            isolatedRunner.startSharedProcess();
+        }
     }
 
     public Map<String, Procedure> getProceduresByName() {
@@ -54,6 +60,7 @@ public final class Procedures implements Closeable {
         for (SupervisedProcedure procedure : proceduresByName.values()) {
             procedure.close();
         }
+        isolatedRunner.stopProcesses();
     }
 
     /** Returns the procedures by name. Their class loader stays open for the life of the process. */

@@ -81,6 +81,7 @@ final class RunningCall implements Transaction {
 
     /** {@code onUnstoppable} runs on another thread if the call ignores its cancellation. */
     void startCall(Runnable onUnstoppable) {
+        StackReserve.prepareThread();
         CURRENT_CALL.set(this);
         control.setCancellationHandler(() -> Thread.ofPlatform()
                 .name("kopra-canceller")
@@ -124,7 +125,7 @@ final class RunningCall implements Transaction {
             countedBytes += addedBytes;
             restartCause = memoryLimits.addAllocatedBytes(addedBytes) ? null : new IsolationRequiredException();
         }
-        if (isStopped() && isInitializingClass()) {
+        if (isStopped() && isInitializingClass(thread)) {
             nextCheckIteration = iterationCount + ITERATIONS_PER_STACK_CHECK;
         } else {
             checkNotStopped();
@@ -142,7 +143,7 @@ final class RunningCall implements Transaction {
     }
 
     /** A class whose static initializer fails stays unusable until the node restarts. */
-    private boolean isInitializingClass() {
+    static boolean isInitializingClass(Thread thread) {
         return Arrays.stream(thread.getStackTrace())
                 .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
     }
@@ -150,7 +151,7 @@ final class RunningCall implements Transaction {
     private void interruptUntilFinished(Runnable onUnstoppable) {
         int interruptCount = 0;
         while (true) {
-            boolean isInitializingClass = isInitializingClass();
+            boolean isInitializingClass = isInitializingClass(thread);
             synchronized (this) {
                 if (isFinished) {
                     return;
@@ -172,6 +173,7 @@ final class RunningCall implements Transaction {
 
     /** An interrupt would close the file channel that the store is reading, also one that the procedure has caused. */
     private <T extends @Nullable Object> T readRows(Supplier<T> read) {
+        StackReserve.checkFreeStack();
         addRunningReads(1);
         boolean _ = Thread.interrupted();
         try {

@@ -88,6 +88,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
             if ((quarantine != null && (!quarantine.admitCall() || control.isSuspected()))
                     || argument.size() > memoryLimits.getMaxArgumentBytes()) {
                 metrics.recordIsolatedCall();
+                control.markIsolated();
                 return isolatedRunner.runProcedure(getName(), call, argument, this::recordFault);
             }
             return delegate.execute(call, argument);

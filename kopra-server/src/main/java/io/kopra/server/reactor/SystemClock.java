@@ -70,6 +70,6 @@ public final class SystemClock implements Clock {
 
     @Override
     public ThreadClock getThreadClock() {
-        return new SystemThreadClock(Thread.currentThread());
+        return SystemThreadClock.getCurrentClock();
     }
 }

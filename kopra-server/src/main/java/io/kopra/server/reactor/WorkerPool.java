@@ -201,6 +201,7 @@ final class WorkerPool implements Workers {
     private final class Worker {
         private final AtomicLong jobStartNanos = new AtomicLong(WOKEN);
         private final Thread thread;
+        private volatile @Nullable SystemThreadClock threadClock;
 
         // Used by the event loop only.
         private long waitCheckNanos;
@@ -218,12 +219,14 @@ final class WorkerPool implements Workers {
         boolean isWaitingByChoice(long startNanos, long nowNanos) {
             if (waitCheckNanos < startNanos || (!wasWaiting && nowNanos - waitCheckNanos > WAIT_CHECK_INTERVAL_NANOS)) {
                 waitCheckNanos = nowNanos;
-                wasWaiting = new SystemThreadClock(thread).isBlockedByJob();
+                SystemThreadClock clock = threadClock;
+                wasWaiting = clock != null && clock.isBlockedByJob();
             }
             return wasWaiting;
         }
 
         private void runJobs() {
+            threadClock = SystemThreadClock.getCurrentClock();
             while (!isStopped) {
                 drainQueue();
                 jobStartNanos.set(IDLE);

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -56,6 +57,10 @@ public final class MisbehavingProcedure implements Procedure {
         return Counters.encodeCounter(ProcessHandle.current().pid());
     }
 
+    private static int readRecursively(Transaction transaction) {
+        return transaction.getValue(Key.fromText("absent")) == null ? 0 : 1 + readRecursively(transaction);
+    }
+
     @SuppressWarnings({"SystemExitOutsideMain", "ModifiedButNotUsed"}) // These are the faults under test.
     private static void runAction(Transaction transaction, String action)
             throws ReflectiveOperationException, InterruptedException {
@@ -87,6 +92,19 @@ public final class MisbehavingProcedure implements Procedure {
                         Key.fromText("rows"),
                         transaction
                                 .scanRows(KeyRanges.ALL_KEYS, Integer.MAX_VALUE)
+                                .size());
+            case "recurse" -> {
+                try {
+                    readRecursively(transaction);
+                } catch (StackOverflowError _) {
+                    // The test checks where the overflow happened.
+                }
+            }
+            case "get-many" ->
+                transaction.putLong(
+                        Key.fromText("rows"),
+                        transaction
+                                .getValues(Collections.nCopies(2_500, Key.fromText("absent")))
                                 .size());
             case "sleep" -> Thread.sleep(Long.MAX_VALUE);
             case "await-monitor" -> {

@@ -19,8 +19,10 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -96,6 +98,25 @@ public class ProceduresTest {
             released.countDown();
         }
         assertThat(procedure.execute(transaction, ByteString.EMPTY)).isEmpty();
+    }
+
+    @Test
+    void copiesTheJarsOnAClassPathAndDeletesEarlierCopies() throws IOException {
+        Path library = writeJar(directory, Echo.class.getName());
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, "absent.jar main.jar " + library.getFileName());
+        Path jar = directory.resolve("main.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        Path copyDirectory = directory.resolve("copies");
+
+        List<Path> copies = JarCopies.copyJars(List.of(jar), copyDirectory);
+        assertThat(Procedures.loadProcedures(copies)).containsKey("echo");
+
+        Files.write(copies.getLast(), new byte[1]);
+        assertThat(JarCopies.copyJars(List.of(library), copyDirectory)).containsExactly(copies.getLast());
+        assertThat(copies.getLast()).hasSameBinaryContentAs(library);
+        assertThat(copies.getFirst()).doesNotExist();
     }
 
     public static Path writeJar(Path directory, String className) throws IOException {

@@ -24,6 +24,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +76,58 @@ class SupervisedProcedureTest {
         List<Path> jars = List.of(MisbehavingProcedure.writeJar(directory));
         procedures = new Procedures(jars, Duration.ofMillis(500), directory.resolve("state"), REGISTRY, LIMITS);
         procedure = (ControlledProcedure) procedures.getProceduresByName().get(MisbehavingProcedure.NAME);
+    }
+
+    @AfterEach
+    void stopChildProcesses() throws IOException {
+        procedures.close();
+    }
+
+    @Test
+    void runsTheJarThatWasLoadedAtTheStart() throws IOException {
+        Files.write(directory.resolve("misbehaving.jar"), new byte[100]);
+
+        // The second call needs a new child process.
+        assertThatThrownBy(() -> executeCall("halt-by-reflection", true)).hasMessageContaining("status=9");
+        assertThat(executeCall("", true)).isNotEqualTo(OWN_PID);
+    }
+
+    @Test
+    void stackOverflowsOutsideTheStore() {
+        int[] openReadCount = new int[1];
+        BufferedTransaction deepTransaction = new BufferedTransaction("g", 1, new RowReader() {
+            @Override
+            public ByteString getValue(ByteString key) {
+                openReadCount[0]++;
+                ByteString value = Counters.encodeCounter(countFrames(200));
+                openReadCount[0]--;
+                return value;
+            }
+
+            private int countFrames(int depth) {
+                return depth == 0 ? 0 : 1 + countFrames(depth - 1);
+            }
+
+            @Override
+            public QueryResult scanRows(Scan scan) {
+                return QueryResult.getDefaultInstance();
+            }
+        });
+
+        procedure.executeCall(deepTransaction, ByteString.copyFromUtf8("recurse"), new CallControl(false));
+
+        assertThat(openReadCount[0]).isZero();
+    }
+
+    @Test
+    void leavesTheTimeoutOfAnIsolatedCallToItsChildProcess() {
+        for (boolean isSuspected : List.of(false, true)) {
+            CallControl control = new CallControl(isSuspected);
+            procedure.executeCall(transaction, ByteString.copyFromUtf8("get-many"), control);
+
+            assertThat(control.isIsolated()).isEqualTo(isSuspected);
+            assertThat(transaction.getLong(Key.fromText("rows"))).isEqualTo(2_500);
+        }
     }
 
     @Test

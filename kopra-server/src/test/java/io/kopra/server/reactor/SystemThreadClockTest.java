@@ -15,6 +15,12 @@ import io.kopra.core.replica.StoreKeys;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.storage.DataDirectory;
 import io.kopra.storage.DiskStorage;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
 import java.nio.file.Path;
@@ -86,6 +92,38 @@ class SystemThreadClockTest {
         }
     }
 
+    @Test
+    void doesNotTakeAComputationInNativeCodeForAWait() throws Exception {
+        MemorySegment lock = Arena.global().allocate(ValueLayout.JAVA_INT);
+        callSpinLockFunction("pthread_spin_unlock", lock);
+        callSpinLockFunction("pthread_spin_lock", lock);
+        try {
+            ThreadClock clock = startWorker(() -> callSpinLockFunction("pthread_spin_lock", lock));
+            waitUntil(
+                    "the worker spins in native code",
+                    () -> clock.getCpuNanos() > 200_000_000
+                            && ManagementFactory.getThreadMXBean()
+                                    .getThreadInfo(worker.threadId())
+                                    .isInNative());
+
+            assertThat(clock.isBlockedByJob()).isFalse();
+        } finally {
+            callSpinLockFunction("pthread_spin_unlock", lock);
+        }
+    }
+
+    private static int callSpinLockFunction(String name, MemorySegment lock) {
+        try {
+            return (int) Linker.nativeLinker()
+                    .downcallHandle(
+                            Linker.nativeLinker().defaultLookup().findOrThrow(name),
+                            FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.ADDRESS))
+                    .invokeExact(lock);
+        } catch (Throwable e) {
+            throw new AssertionError(e);
+        }
+    }
+
     private static void writeRow(DiskStorage storage, ByteString key) {
         storage.replayWal((_, _) -> List.of());
         List<StoreWrite> writes = List.of(new StoreWrite.Put(Table.ROWS, key, key));
@@ -101,7 +139,11 @@ class SystemThreadClockTest {
     }
 
     private ThreadClock startWorker(Callable<?> job) {
-        worker = Thread.ofPlatform().start(new FutureTask<>(job));
-        return new SystemThreadClock(worker);
+        CompletableFuture<ThreadClock> clock = new CompletableFuture<>();
+        worker = Thread.ofPlatform().start(new FutureTask<>(() -> {
+            clock.complete(SystemThreadClock.getCurrentClock());
+            return job.call();
+        }));
+        return clock.join();
     }
 }

@@ -356,7 +356,7 @@ class CommitScenarioTest {
                 .build();
         List<Response> responses = new ArrayList<>();
 
-        script.getMachine(A).submitCall(write, responses::add);
+        script.getMachine(A).runOnNode(node -> node.submitCall(write, responses::add));
         script.runUntil(() -> !responses.isEmpty());
 
         assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);

@@ -1,0 +1,156 @@
+package io.kopra.server.procedure;
+
+import static io.kopra.server.Fixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
+import io.kopra.api.Procedure;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.core.transaction.ProcedureAbortedException;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+public class ChildProcessTest {
+    @TempDir
+    private Path directory;
+
+    private IsolatedRunner runner;
+
+    /** Prints while it loads, and then takes long enough for a node to connect too early. */
+    public static final class PrintingEcho extends ProceduresTest.Echo {
+        public PrintingEcho() throws InterruptedException {
+            System.out.print("loading\nstill loading");
+            System.out.flush();
+            Thread.sleep(500);
+        }
+    }
+
+    public static final class NeverLoadedEcho extends ProceduresTest.Echo {
+        public NeverLoadedEcho() throws InterruptedException {
+            Thread.sleep(Duration.ofMinutes(10));
+        }
+    }
+
+    /** Its argument names the file that its static initializer waits for. */
+    public static final class SlowlyInitializedProcedure implements Procedure {
+        private static final String FILE_PROPERTY = "awaited_file";
+
+        private static final class Model {
+            static final long PID = awaitFile();
+
+            private static long awaitFile() {
+                while (Files.notExists(Path.of(System.getProperty(FILE_PROPERTY)))) {
+                    LockSupport.parkNanos(10_000_000);
+                }
+                return ProcessHandle.current().pid();
+            }
+        }
+
+        @Override
+        public String getName() {
+            return "echo";
+        }
+
+        @Override
+        public ByteString execute(Transaction transaction, ByteString argument) {
+            if (argument.isEmpty()) {
+                return ByteString.copyFromUtf8("" + ProcessHandle.current().pid());
+            }
+            System.setProperty(FILE_PROPERTY, argument.toStringUtf8());
+            return ByteString.copyFromUtf8("" + Model.PID);
+        }
+    }
+
+    @AfterEach
+    void stopProcesses() {
+        if (runner != null) {
+            runner.stopProcesses();
+        }
+    }
+
+    @Test
+    void bindsItsSocketWhateverTheLengthOfTheTemporaryDirectory() throws IOException {
+        for (int nameLength = 1; nameLength < 100; nameLength++) {
+            Path socketFile =
+                    ChildProcess.createSocketFilePath(Files.createDirectory(directory.resolve("x".repeat(nameLength))));
+            try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+                server.bind(UnixDomainSocketAddress.of(socketFile));
+                assertThat(socketFile).exists();
+            } finally {
+                ChildProcess.deleteSocketFile(socketFile);
+            }
+        }
+    }
+
+    @Test
+    void doesNotInheritTheJmxPort() {
+        assertThat(ChildProcess.selectInheritedOptions(
+                        List.of("-Dcom.sun.management.jmxremote.port=1", "-Dname=value")))
+                .containsExactly("-Dname=value");
+    }
+
+    @Test
+    void reportsWhyItCannotStart() throws IOException {
+        createRunner("example.Absent", Duration.ofMinutes(1));
+
+        assertThatThrownBy(() -> runProcedure("")).hasMessageContainingAll("exited while it started", "example.Absent");
+    }
+
+    @Test
+    void startsAlthoughAProcedurePrintsWhileItLoads() throws IOException {
+        createRunner(PrintingEcho.class.getName(), Duration.ofMinutes(1));
+
+        assertThat(runProcedure("argument")).isEqualTo("argument");
+    }
+
+    @Test
+    void callThatWaitsForTheStartEndsAtItsInterrupt() throws IOException {
+        createRunner(NeverLoadedEcho.class.getName(), Duration.ofMinutes(1));
+        Thread.currentThread().interrupt();
+
+        assertThatThrownBy(() -> runProcedure("")).hasMessageContaining("InterruptedException");
+    }
+
+    @Test
+    void keepsTheProcessInWhichAStaticInitializerOutlastsTheTimeout() throws Exception {
+        createRunner(SlowlyInitializedProcedure.class.getName(), Duration.ofMillis(500));
+        Path file = directory.resolve("initialized");
+        String pid = runProcedure("");
+
+        assertThatThrownBy(() -> runProcedure(file.toString()))
+                .isInstanceOfSatisfying(
+                        ProcedureAbortedException.class,
+                        abort -> assertThat(abort.getError().getCode()).isEqualTo(ErrorCode.OVERLOADED));
+        Files.createFile(file);
+
+        waitUntil("the initializer ends", () -> catchThrowable(() -> runProcedure(file.toString())) == null);
+        assertThat(runProcedure(file.toString())).isEqualTo(pid);
+    }
+
+    private void createRunner(String className, Duration timeout) throws IOException {
+        runner = new IsolatedRunner(
+                new ChildProcess.Settings(List.of(ProceduresTest.writeJar(directory, className)), timeout, 64));
+    }
+
+    private String runProcedure(String argument) {
+        return runner.runProcedure(
+                        "echo", new BufferedTransaction("g", 0, null), ByteString.copyFromUtf8(argument), _ -> {})
+                .toStringUtf8();
+    }
+}

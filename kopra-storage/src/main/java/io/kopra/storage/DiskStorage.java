@@ -71,6 +71,25 @@ public final class DiskStorage implements Storage, Closeable {
             Executor loopExecutor,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
+        ReadFailureRecord readFailures = new ReadFailureRecord(directory);
+        readFailures.checkRecordedFile();
+        try {
+            return openFiles(directory, settings, loopExecutor, failure -> {
+                readFailures.recordFailure(failure);
+                fatalErrorHandler.accept(failure);
+            });
+        } catch (IOException | UncheckedIOException e) {
+            readFailures.recordFailure(e);
+            throw e;
+        }
+    }
+
+    private static DiskStorage openFiles(
+            DataDirectory directory,
+            StorageSettings settings,
+            Executor loopExecutor,
+            Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
         BallastFile ballast = new BallastFile(directory);
         ballast.releaseIfNeeded(directory.getOpenPath().toFile().getUsableSpace());
         AtomicReference<Consumer<Throwable>> readFailureListener = new AtomicReference<>(_ -> {});
@@ -107,6 +126,7 @@ public final class DiskStorage implements Storage, Closeable {
             checkpointThread.start();
             return lastSequence;
         } catch (IOException e) {
+            new ReadFailureRecord(directory).recordFailure(e);
             throw new UncheckedIOException("Cannot replay the WAL: " + e.getMessage(), e);
         }
     }

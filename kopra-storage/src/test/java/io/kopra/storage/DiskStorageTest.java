@@ -14,6 +14,7 @@ import io.kopra.storage.wal.WalSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -174,6 +175,31 @@ class DiskStorageTest {
         assertThat(readFiles(replacedPath).equals(expectedFiles))
                 .as("files are not set aside")
                 .isTrue();
+    }
+
+    /** A directory in the place of a file can be opened, but not read. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsReadErrorAsDamageOnlyIfItOutlastsARestart(boolean isLasting) throws Exception {
+        writeBatches(10, 100, 0);
+        storage.close();
+        Path storePath = path.resolve("data/store");
+        Path file =
+                storePath.resolve(Files.readString(storePath.resolve("CURRENT")).strip());
+        Path intactFile = Files.move(file, path.resolve("intact"));
+        Files.createDirectory(file);
+        assertThatThrownBy(this::openStorage).isInstanceOf(UnreadableFileException.class);
+
+        if (isLasting) {
+            assertThatThrownBy(this::openStorage)
+                    .isInstanceOf(DataDamageException.class)
+                    .hasMessageContaining("data/store/" + file.getFileName() + " is still unreadable");
+        } else {
+            Files.move(intactFile, file, StandardCopyOption.REPLACE_EXISTING);
+            openStorage();
+            assertThat(readRow(4)).isEqualTo(TestBatches.createValue(4, 100));
+        }
+        assertThat(path.resolve("UNREADABLE")).doesNotExist();
     }
 
     @Test

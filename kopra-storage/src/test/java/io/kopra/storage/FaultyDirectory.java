@@ -4,6 +4,7 @@ import static io.kopra.storage.wal.WalFile.BLOCK_BYTES;
 
 import io.kopra.storage.wal.WalDirectory;
 import io.kopra.storage.wal.WalFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -105,8 +106,11 @@ public final class FaultyDirectory implements WalDirectory {
         }
 
         @Override
-        public void readBlocks(long offset, ByteBuffer target) {
+        public void readBlocks(long offset, ByteBuffer target) throws IOException {
             checkAlignment(offset, target);
+            if (offset + target.remaining() > content.length) {
+                throw new EOFException("sizeBytes=" + content.length);
+            }
             target.put(content, (int) offset, target.remaining());
         }
 

@@ -193,9 +193,28 @@ class LocalStoreTest {
             content[content.length - 12] = 99;
             Files.write(file, content);
         }
+        for (Path file : listStoreFiles("")) {
+            if (file.getFileName().toString().startsWith("OPTIONS-")) {
+                Files.writeString(file, Files.readString(file).replace("format_version=7", "format_version=99"));
+            }
+        }
         assertThatThrownBy(this::openStore)
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("a format that this build cannot read");
+    }
+
+    @Test
+    void reportsEveryFlippedBitOfTableFormatAsDamage() throws IOException {
+        applyAndClose(List.of(createPut(1)));
+        Path file = listStoreFiles(".sst").getFirst();
+        for (int bitIndex = 0; bitIndex < Integer.SIZE; bitIndex++) {
+            byte[] content = Files.readAllBytes(file);
+            byte[] damagedContent = content.clone();
+            damagedContent[content.length - 12 + bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            Files.write(file, damagedContent);
+            assertThatThrownBy(this::openStore, "bitIndex=%d", bitIndex).isInstanceOf(DataDamageException.class);
+            Files.write(file, content);
+        }
     }
 
     @Test

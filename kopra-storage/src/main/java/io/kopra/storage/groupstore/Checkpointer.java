@@ -150,11 +150,7 @@ final class Checkpointer {
         int count = 0;
         while (count < victims.size()
                 && (count == 0 || victimKeys.getPublishedBytes() < settings.memtableBytes() / 2)) {
-            Segment victim = victims.get(count++);
-            int offset = victim.usage.pageBytes();
-            ByteBuffer record = victim.readRecord(offset, victim.usage.summaryBytes());
-            SegmentSummary.collectKeys(
-                    RecordCodec.decodeRecord(record, PageRef.createAddress(victim.number, offset)), victimKeys);
+            SegmentSummary.collectKeys(victims.get(count++), resources.memory(), victimKeys, settings.memtableBytes());
         }
         return victims.subList(0, count);
     }

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,7 +57,8 @@ final class CleaningPolicy {
      * @param erasedNumber all segments up to this one must go, whatever their age
      * @param writtenBytes what the previous checkpoint wrote apart from cleaning, which must keep up with that
      */
-    Plan planCleaning(List<Segment> segments, long nowMillis, boolean isDiskFull, int erasedNumber, long writtenBytes) {
+    Plan planCleaning(List<Segment> segments, long nowMillis, boolean isDiskFull, int erasedNumber, long writtenBytes)
+            throws IOException {
         Set<Segment> victims = new LinkedHashSet<>();
         boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
         List<Segment> expired = Stream.concat(
@@ -66,9 +68,7 @@ final class CleaningPolicy {
                         segments.stream().filter(segment -> segment.number <= erasedNumber))
                 .toList();
         victims.addAll(expired);
-        List<Segment> small = segments.stream()
-                .filter(segment -> segment.usage.pageBytes() < settings.segmentBytes() / SMALL_SEGMENTS_PER_FULL_ONE)
-                .toList();
+        List<Segment> small = listSmallSegments(segments);
         if (small.size() > MAX_SMALL_SEGMENT_COUNT) {
             victims.addAll(small);
         }
@@ -78,6 +78,19 @@ final class CleaningPolicy {
                 : Math.max(settings.segmentBytes(), 2 * Math.max(settings.memtableBytes(), writtenBytes));
         return new Plan(
                 limitVictims(victims, budgetBytes), isDue || !expired.isEmpty(), isDiskFull || !expired.isEmpty());
+    }
+
+    /** Returns the segments that merging would make fewer, which excludes those with a large summary. */
+    private List<Segment> listSmallSegments(List<Segment> segments) throws IOException {
+        List<Segment> small = new ArrayList<>();
+        for (Segment segment : segments) {
+            if (segment.usage.pageBytes() < settings.segmentBytes() / SMALL_SEGMENTS_PER_FULL_ONE
+                    && segment.readSummaryContentBytes()
+                            < SegmentSummary.computeMaxBytes(settings.segmentBytes()) / 2) {
+                small.add(segment);
+            }
+        }
+        return small;
     }
 
     /** Adds the emptiest segments until the rest meet the target, and returns whether the trigger is exceeded. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store of a node. Writes go to a {@link Memtable}. A checkpoint moves its rows into a {@link GroupRoot} for each
@@ -63,6 +64,9 @@ public final class GroupStore implements OrderedStore, Closeable {
 
     /** False once the store is closed, or a failure may have left its memory inconsistent. */
     private volatile boolean isWritable;
+
+    /** The cause of the failures of all later calls, because the first failure to be reported decides whether the data is set aside. */
+    private volatile @Nullable Throwable firstFailure;
 
     private boolean isClosed;
 
@@ -303,7 +307,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     }
 
     /** Cleaning needs space, so a checkpoint that found none is repeated without it. */
-    private CleaningPolicy.Plan planCleaning(boolean isDiskFull) {
+    private CleaningPolicy.Plan planCleaning(boolean isDiskFull) throws IOException {
         lastPlanMillis = resources.clock().millis();
         return wasOutOfSpace
                 ? CleaningPolicy.Plan.NONE
@@ -359,13 +363,19 @@ public final class GroupStore implements OrderedStore, Closeable {
     /** After any failure but a full disk, nothing more may reach the disk. */
     private void runGuarded(Step step) throws IOException {
         if (!isWritable) {
-            throw new IllegalStateException("The store is closed or has failed");
+            if (firstFailure instanceof DataDamageException damage) {
+                throw new DataDamageException(String.valueOf(damage.getMessage()), damage);
+            }
+            throw new IllegalStateException("The store is closed or has failed", firstFailure);
         }
         try {
             step.runStep();
         } catch (DiskFullException e) {
             throw e;
         } catch (IOException | RuntimeException | Error e) {
+            if (firstFailure == null) {
+                firstFailure = e;
+            }
             isWritable = false;
             throw e;
         }

@@ -188,10 +188,27 @@ final class GroupWriter {
     /** Returns the addresses of the tree's pages that are in a victim, and of their ancestors. */
     private Set<Long> findVictimPaths(PageRef tree, MemtableRows victimKeys) {
         Set<Long> addresses = new HashSet<>();
+        if (SegmentSummary.hasOmittedKeys(victimKeys)) {
+            collectAllVictimPaths(tree, addresses);
+            return addresses;
+        }
         RowCursor keys = victimKeys.openCursor(false);
         keys.seekKey(Keys.EMPTY);
         collectVictimPaths(tree, null, keys, addresses);
         return addresses;
+    }
+
+    /** Reads every inner page, and returns whether {@code ref} was added. */
+    private boolean collectAllVictimPaths(PageRef ref, Set<Long> addresses) {
+        boolean isOnPath = writer.isVictim(ref);
+        if (ref.level() > 0) {
+            try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+                for (int index = 0; index < page.getEntryCount(); index++) {
+                    isOnPath |= collectAllVictimPaths(page.getChild(index), addresses);
+                }
+            }
+        }
+        return isOnPath && addresses.add(ref.address());
     }
 
     /** Consumes the keys below {@code end}, or all if that is null, and returns whether {@code ref} was added. */

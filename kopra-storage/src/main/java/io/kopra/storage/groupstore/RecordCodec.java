@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  */
 final class RecordCodec {
     private static final int LENGTH_FIELD = 4;
-    private static final int HEADER_BYTES = 8;
+    static final int HEADER_BYTES = 8;
     private static final int MIN_COMPRESSED_BYTES = 384;
     private static final int MAX_COMPRESSION_RATIO = 255;
     private static final Lz4Decompressor DECOMPRESSOR = new Lz4Decompressor();
@@ -60,18 +60,34 @@ final class RecordCodec {
         }
     }
 
+    static int getContentBytes(ByteBuffer record) {
+        return record.getInt(LENGTH_FIELD);
+    }
+
     /** Returns the content of a verified record. */
     static byte[] decodeRecord(ByteBuffer record, long address) {
-        int contentBytes = record.getInt(LENGTH_FIELD);
+        byte[] content = new byte[checkContentBytes(record, address)];
+        decodeRecord(record, address, ByteBuffer.wrap(content));
+        return content;
+    }
+
+    /** Returns the size of a verified record's content. */
+    static int checkContentBytes(ByteBuffer record, long address) {
+        int contentBytes = getContentBytes(record);
         int payloadBytes = record.limit() - HEADER_BYTES;
-        if (contentBytes == payloadBytes) {
-            return Keys.copyBytes(record, HEADER_BYTES, contentBytes);
-        }
         if (contentBytes < payloadBytes || contentBytes / MAX_COMPRESSION_RATIO > payloadBytes) {
             throw createDamageFailure(address, "has an impossible length");
         }
-        byte[] content = new byte[contentBytes];
-        ByteBuffer target = ByteBuffer.wrap(content);
+        return contentBytes;
+    }
+
+    /** Fills {@code target}, which has {@link #checkContentBytes} remaining, with the content. */
+    static void decodeRecord(ByteBuffer record, long address, ByteBuffer target) {
+        int payloadBytes = record.limit() - HEADER_BYTES;
+        if (target.remaining() == payloadBytes) {
+            target.put(record.slice(HEADER_BYTES, payloadBytes));
+            return;
+        }
         try {
             DECOMPRESSOR.decompress(record.slice(HEADER_BYTES, payloadBytes), target);
         } catch (MalformedInputException e) {
@@ -80,7 +96,6 @@ final class RecordCodec {
         if (target.hasRemaining()) {
             throw createDamageFailure(address, "has less content than it declares");
         }
-        return content;
     }
 
     private static int computeChecksum(ByteBuffer record) {

@@ -1,8 +1,10 @@
 package io.kopra.storage.groupstore;
 
+import io.kopra.storage.DataDamageException;
 import io.kopra.storage.wal.BlockBuffer;
 import io.kopra.storage.wal.WalDirectory;
 import io.kopra.storage.wal.WalFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -37,6 +39,9 @@ final class Segment {
     private final WalDirectory directory;
     private final OpenSegments openSegments;
     private volatile WalFile file;
+
+    /** Negative until it has been read. */
+    private int summaryContentBytes = -1;
 
     /** A copy of a part of the file, which starts at {@code offset}. */
     private record Window(int offset, ByteBuffer bytes) {
@@ -89,6 +94,12 @@ final class Segment {
 
     /** Returns a verified record, which is valid until the thread's next call. */
     ByteBuffer readRecord(int offset, int sizeBytes) throws IOException {
+        ByteBuffer record = readRange(offset, sizeBytes);
+        RecordCodec.verifyRecord(record, PageRef.createAddress(number, offset));
+        return record;
+    }
+
+    private ByteBuffer readRange(int offset, int sizeBytes) throws IOException {
         int end = offset + sizeBytes;
         Window window = readAheadWindow;
         ByteBuffer record = window != null && window.containsRange(offset, end)
@@ -101,8 +112,15 @@ final class Segment {
             }
             record.flip();
         }
-        RecordCodec.verifyRecord(record, PageRef.createAddress(number, offset));
         return record;
+    }
+
+    /** Returns the size of the summary after decompression. It is not verified, so only a policy may use it. */
+    int readSummaryContentBytes() throws IOException {
+        if (summaryContentBytes < 0) {
+            summaryContentBytes = RecordCodec.getContentBytes(readRange(usage.pageBytes(), RecordCodec.HEADER_BYTES));
+        }
+        return summaryContentBytes;
     }
 
     void deleteFile() throws IOException {
@@ -133,6 +151,8 @@ final class Segment {
                     return;
                 } catch (ClosedChannelException e) {
                     reopenFile(usedFile);
+                } catch (EOFException e) {
+                    throw new DataDamageException("The store is damaged: " + formatName(number) + " is truncated", e);
                 }
             }
         } finally {

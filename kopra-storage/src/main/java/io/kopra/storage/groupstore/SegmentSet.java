@@ -62,7 +62,7 @@ final class SegmentSet implements Closeable {
             segment.usage = entry.getValue();
             segmentsByNumber.put(segment.number, segment);
             liveSegments.add(segment);
-            if (segment.getFile().getSizeBytes() < segment.usage.getFileBytes()) {
+            if (segment.getFile().getSizeBytes() < segment.usage.getPaddedFileBytes()) {
                 throw new DataDamageException("The store is damaged: " + name + " is truncated");
             }
             openSegments.addFile(segment.getFile());
@@ -87,6 +87,11 @@ final class SegmentSet implements Closeable {
         Segment segment = new Segment(directory, openSegments, lastNumber, checkpointNumber);
         newSegments.add(segment);
         return segment;
+    }
+
+    /** Lets the file of a complete, synced segment be closed. One checkpoint may write more files than can be open. */
+    void releaseFile(Segment segment) throws IOException {
+        openSegments.addFile(segment.getFile());
     }
 
     synchronized int getLastNumber() {
@@ -134,7 +139,6 @@ final class SegmentSet implements Closeable {
         liveSegments.removeIf(segment -> segment.endCheckpoint == checkpointNumber);
         for (Segment segment : newSegments) {
             segmentsByNumber.put(segment.number, segment);
-            openSegments.addFile(segment.getFile());
         }
         liveSegments.addAll(newSegments);
         newSegments.clear();

@@ -2,6 +2,7 @@ package io.kopra.storage.groupstore;
 
 import com.google.protobuf.ByteString;
 import io.kopra.storage.DataDamageException;
+import io.kopra.storage.wal.WalFile;
 import java.nio.ByteBuffer;
 
 /**
@@ -36,6 +37,10 @@ record SegmentUsage(int pageBytes, int summaryBytes, int liveBytes, long creatio
 
     long getFileBytes() {
         return (long) pageBytes + summaryBytes;
+    }
+
+    long getPaddedFileBytes() {
+        return (getFileBytes() + WalFile.BLOCK_BYTES - 1) & -WalFile.BLOCK_BYTES;
     }
 
     int getGarbageBytes() {

@@ -40,7 +40,8 @@ final class SegmentWriter {
         }
         summary.addPage(group, firstKey);
         long address = appendRecord(segment, record);
-        if (writtenBytes + buffer.position() >= segmentBytes) {
+        if (writtenBytes + buffer.position() >= segmentBytes
+                || summary.getSizeBytes() >= SegmentSummary.computeMaxBytes(segmentBytes)) {
             finishSegment();
         }
         return address;
@@ -65,6 +66,7 @@ final class SegmentWriter {
         buffer.put(new byte[-buffer.position() & (WalFile.BLOCK_BYTES - 1)]);
         writeBuffer(finished);
         finished.getFile().syncData();
+        segments.releaseFile(finished);
         segment = null;
         summary = new SegmentSummary();
         writtenBytes = 0;

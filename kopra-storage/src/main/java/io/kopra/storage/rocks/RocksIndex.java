@@ -91,7 +91,7 @@ public final class RocksIndex implements IndexStore {
             return new RocksIndex(database, directory, options, handles, readFailureListener);
         } catch (RocksDBException e) {
             options.close();
-            throw RocksFailures.translateFailure(e);
+            throw RocksFailures.translateOpenFailure(e, directory);
         }
     }
 

@@ -36,7 +36,7 @@ final class RocksOptions implements AutoCloseable {
     static final int PREFIX_BYTES = 6;
 
     /** Pinned, so that a newer RocksDB cannot change the files unless the data directory's format changes too. */
-    private static final int TABLE_FORMAT_VERSION = 7;
+    static final int TABLE_FORMAT_VERSION = 7;
 
     /** The column family of format 1 that {@link RowMigration} empties. */
     private static final byte[] FORMER_ROWS = "rows".getBytes(US_ASCII);

@@ -7,9 +7,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.DurableFiles;
 import io.kopra.storage.SystemCalls;
+import io.kopra.storage.UnreadableFileException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -55,6 +57,7 @@ public final class LocalWalDirectory implements WalDirectory {
         }
         try {
             return new LocalWalFile(
+                    file,
                     usesDirectIo
                             ? FileChannel.open(file, CREATE, READ, WRITE, loadDirectOption())
                             : FileChannel.open(file, CREATE, READ, WRITE));
@@ -107,9 +110,11 @@ public final class LocalWalDirectory implements WalDirectory {
     }
 
     private final class LocalWalFile implements WalFile {
+        private final Path file;
         private final FileChannel channel;
 
-        LocalWalFile(FileChannel channel) {
+        LocalWalFile(Path file, FileChannel channel) {
+            this.file = file;
             this.channel = channel;
         }
 
@@ -122,9 +127,19 @@ public final class LocalWalDirectory implements WalDirectory {
         public void readBlocks(long offset, ByteBuffer target) throws IOException {
             long endOffset = offset + target.remaining();
             while (target.hasRemaining()) {
-                if (channel.read(target, endOffset - target.remaining()) < 0) {
-                    throw new EOFException("A file in %s ends before offset %d".formatted(path, endOffset));
+                if (readPart(endOffset - target.remaining(), target) < 0) {
+                    throw new EOFException("%s ends before offset %d".formatted(file, endOffset));
                 }
+            }
+        }
+
+        private int readPart(long offset, ByteBuffer target) throws IOException {
+            try {
+                return channel.read(target, offset);
+            } catch (ClosedChannelException e) {
+                throw e;
+            } catch (IOException e) {
+                throw new UnreadableFileException(file, e);
             }
         }
 

@@ -56,7 +56,7 @@ class DecoderFuzzTest {
         fuzzDecoder(
                 summary.encodeSummary(),
                 DataDamageException.class,
-                input -> SegmentSummary.collectKeys(input, createMemtable()));
+                input -> SegmentSummary.collectKeys(ByteBuffer.wrap(input), createMemtable(), Integer.MAX_VALUE));
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.kopra.storage.TestBatches;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -154,6 +155,37 @@ class GroupStoreTest {
         assertThatThrownBy(fixture::openStore)
                 .isInstanceOf(DataDamageException.class)
                 .hasMessageContaining("is missing");
+    }
+
+    @Test
+    void reportsSegmentThatHasLostOnlyPaddingAsDamaged() throws IOException {
+        putRows(0, 3);
+        fixture.store.close();
+        fixture.openStore();
+        String name = fixture.directory.listFiles().getFirst();
+
+        fixture.directory.truncateFile(name, fixture.directory.getContent(name).length - 1);
+
+        assertThatThrownBy(() -> countRows(fixture.store.acquireSnapshot(), ReadMode.BLOCKING))
+                .isInstanceOf(DataDamageException.class)
+                .isSameAs(fixture.readFailures.getLast());
+        assertThatThrownBy(fixture::openStore)
+                .isInstanceOf(DataDamageException.class)
+                .hasMessageContaining("is truncated");
+    }
+
+    @Test
+    void reportsDamageThatACheckpointFoundToEveryLaterCaller() throws IOException {
+        putRows(0, 3);
+        fixture.store.writeCheckpoint();
+        Arrays.fill(fixture.directory.getContent(fixture.directory.listFiles().getFirst()), (byte) 1);
+        assertThatThrownBy(() -> fixture.runMaintenanceAfter(CleaningPolicy.MAX_AGE.plusDays(1), false))
+                .isInstanceOf(DataDamageException.class);
+
+        assertThatThrownBy(() -> putRows(3, 4))
+                .isInstanceOf(DataDamageException.class)
+                .hasMessageContaining("fails its checksum");
+        assertThatThrownBy(fixture.store::writeCheckpoint).isInstanceOf(DataDamageException.class);
     }
 
     @Test

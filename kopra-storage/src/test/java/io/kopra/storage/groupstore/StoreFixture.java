@@ -15,10 +15,10 @@ final class StoreFixture {
     final FaultyDirectory directory = new FaultyDirectory();
     final MemoryIndex index = new MemoryIndex();
     final List<Throwable> readFailures = new ArrayList<>();
+    GroupStoreSettings settings;
     GroupStore store;
     long sequence;
 
-    private final GroupStoreSettings settings;
     private Instant now = Instant.EPOCH;
 
     StoreFixture(GroupStoreSettings settings) throws IOException {

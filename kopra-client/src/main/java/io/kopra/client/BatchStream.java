@@ -11,6 +11,7 @@ import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.StreamHello;
 import io.kopra.api.proto.StreamKind;
+import io.kopra.client.transport.BootId;
 import io.kopra.client.transport.ClientProtocol;
 import io.kopra.client.transport.FrameType;
 import io.kopra.client.transport.FramedStream;
@@ -88,6 +89,7 @@ final class BatchStream extends FramedStream {
                 StreamHello.newBuilder()
                         .setKind(kind)
                         .setVersion(ClientProtocol.VERSION)
+                        .setBootId(BootId.VALUE)
                         .build());
     }
 

@@ -188,6 +188,7 @@ final class NodeInstance {
                         monitor::getShardMap,
                         monitor::getRedirect,
                         Intervals.fromTiming(config.protocol().timing()),
+                        config.protocol().trustsLocalClocks(),
                         node::closeConnection),
                 new AdminService(
                         reactor,

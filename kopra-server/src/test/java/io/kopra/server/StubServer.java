@@ -108,6 +108,7 @@ public final class StubServer implements AutoCloseable {
                 () -> shardMap,
                 Redirect::getDefaultInstance,
                 Intervals.fromTiming(Timing.DEFAULT),
+                false,
                 closedConnectionIds::add);
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
             @Override

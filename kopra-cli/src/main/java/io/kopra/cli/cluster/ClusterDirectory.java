@@ -152,9 +152,11 @@ record ClusterDirectory(Path root) {
 
     private void writeNodeConfig(ClusterState state, LocalNode node) throws IOException {
         Path file = getNodeConfigFile(node.name());
+        // All sites share this machine, so no pause can stop one site's clocks while the others commit.
         NodeConfig.Builder builder = Files.exists(file)
                 ? NodeConfig.loadFile(file).toBuilder()
-                : NodeConfig.newBuilder(node.name(), state.getAddress(node), getDataDirectory(node.name()));
+                : NodeConfig.newBuilder(node.name(), state.getAddress(node), getDataDirectory(node.name()))
+                        .setTrustsLocalClocks(true);
         long storageMemoryBytes = (long) (state.computeNodeJvm().memoryBytes() * STORAGE_MEMORY_FRACTION);
         builder.setTls(getCertificates().ensureNodeCertificate(node.name(), List.of(PortPlan.HOST, "localhost")))
                 .setListenAddress(state.ports().getListenAddress(state.topology(), node))

@@ -54,7 +54,7 @@ public final class ClusterClocks {
 
     /**
      * Returns the evidence for a call in the member's current frame. A member of this site may run on this machine, so
-     * its own clock proves nothing, and only {@code relayed}, the evidence from its client, counts.
+     * its own clock counts only together with {@code relayed}, the evidence from its client.
      */
     public ClockEvidence getForwardedEvidence(int memberId, ClockEvidence relayed) {
         MemberClock clock = getClock(memberId);

@@ -52,23 +52,25 @@ public final class SenderClock {
     }
 
     /**
-     * Converts evidence that the sender has from its client to this node's clock, so that the second clock remains the
-     * client's. {@code own} is the result of {@link #recordMessage} for the message that carried it.
+     * Converts evidence that the sender has from its client to this node's clock, so that a lease must be valid by the
+     * clocks of both. They are on different machines, and either may be on this one. {@code own} is the result of {@link #recordMessage} for the message that carried it.
      */
     public ClockEvidence convertEvidence(ClockEvidence relayed, ClockEvidence own) {
         if (relayed.getReceivedNanos() == 0 || own.getReceivedNanos() == 0) {
             return ClockEvidence.getDefaultInstance();
         }
         long anchorNanos = own.getReceivedNanos();
+        long ownAgeNanos = 0;
         for (Sample sample : samples) {
             if (sample.sentNanos() > relayed.getAnchorNanos()) {
                 anchorNanos = sample.receivedNanos();
+                ownAgeNanos = own.getAnchorAgeNanos() - computeAgeNanos(samples.getFirst(), sample.sentNanos());
                 break;
             }
         }
         return own.toBuilder()
                 .setAnchorNanos(anchorNanos)
-                .setAnchorAgeNanos(relayed.getAnchorAgeNanos())
+                .setAnchorAgeNanos(Math.max(relayed.getAnchorAgeNanos(), ownAgeNanos))
                 .build();
     }
 

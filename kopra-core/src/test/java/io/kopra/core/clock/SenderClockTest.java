@@ -48,6 +48,23 @@ class SenderClockTest implements Clock {
     }
 
     @Test
+    void relayedEvidenceShowsAPauseThatOnlyTheForwardersClockHasMeasured() {
+        SenderClock forwarderClock = new SenderClock(this, INTERVALS);
+        nowNanos = 1;
+        clientClock.recordMessage(nowNanos);
+        nowNanos = 100;
+        forwarderClock.recordMessage(nowNanos);
+        nowNanos = 200;
+        long pauseNanos = 5_000;
+
+        ClockEvidence converted = forwarderClock.convertEvidence(
+                clientClock.recordMessage(nowNanos), forwarderClock.recordMessage(nowNanos + pauseNanos));
+
+        assertThat(converted.getAnchorNanos()).isEqualTo(100);
+        assertThat(converted.getAnchorAgeNanos()).isEqualTo(100 + pauseNanos);
+    }
+
+    @Test
     void relayedEvidenceNeverDatesARequestEarlierThanTheClientsClockDoes() {
         SenderClock forwarderClock = new SenderClock(this, INTERVALS);
         SplittableRandom random = new SplittableRandom(1);

@@ -50,8 +50,14 @@ public record NodeConfig(
         }
     }
 
-    /** {@code iterationInterval} is the time between event loop iterations under load. */
-    public record ProtocolConfig(Timing timing, ReadPolicy readPolicy, Duration iterationInterval) {}
+    /**
+     * The node's timing and its use of leases.
+     *
+     * @param trustsLocalClocks a client on the node's machine counts as a second clock, although both can stop together
+     * @param iterationInterval the time between event loop iterations under load
+     */
+    public record ProtocolConfig(
+            Timing timing, ReadPolicy readPolicy, boolean trustsLocalClocks, Duration iterationInterval) {}
 
     /** Throws {@link io.kopra.client.config.ConfigException} if the file is unreadable or invalid. */
     public static NodeConfig loadFile(Path file) {
@@ -80,6 +86,7 @@ public record NodeConfig(
                 .setProcedureJars(procedureJars)
                 .setTiming(protocol.timing())
                 .setReadPolicy(protocol.readPolicy())
+                .setTrustsLocalClocks(protocol.trustsLocalClocks())
                 .setIterationInterval(protocol.iterationInterval());
     }
 
@@ -99,6 +106,7 @@ public record NodeConfig(
         private List<Path> procedureJars = List.of();
         private Timing timing = Timing.DEFAULT;
         private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;
+        private boolean trustsLocalClocks;
         /** A flush's fixed cost is a larger share of a smaller machine (journal/write-tail.md). */
         private Duration iterationInterval = Duration.ofNanos(
                 Math.clamp(6_000_000 / Runtime.getRuntime().availableProcessors(), 1_000_000, 2_000_000));
@@ -165,6 +173,11 @@ public record NodeConfig(
             return this;
         }
 
+        public Builder setTrustsLocalClocks(boolean trustsLocalClocks) {
+            this.trustsLocalClocks = trustsLocalClocks;
+            return this;
+        }
+
         public Builder setIterationInterval(Duration iterationInterval) {
             this.iterationInterval = iterationInterval;
             return this;
@@ -176,7 +189,7 @@ public record NodeConfig(
                     new NetworkConfig(address, listenAddress, tls, dialAddresses, metricsAddress, ioThreadCount),
                     new StorageConfig(dataDirectory, storageMemoryBytes, diskReserveBytes, usesDirectIo),
                     procedureJars,
-                    new ProtocolConfig(timing, readPolicy, iterationInterval));
+                    new ProtocolConfig(timing, readPolicy, trustsLocalClocks, iterationInterval));
         }
     }
 }

@@ -42,6 +42,7 @@ final class NodeConfigFile {
                         "pinned_cpus", // Has no effect.
                         "iteration_interval_micros",
                         "read_policy",
+                        "trust_local_clocks",
                         "timing");
         NodeConfig.Builder builder = NodeConfig.newBuilder(
                         root.getChild("node_name").asString(),
@@ -62,6 +63,7 @@ final class NodeConfigFile {
         findLong(root, "iteration_interval_micros", 0, 20_000)
                 .ifPresent(micros -> builder.setIterationInterval(Duration.of(micros, ChronoUnit.MICROS)));
         root.findChild("read_policy").map(NodeConfigFile::parseReadPolicy).ifPresent(builder::setReadPolicy);
+        root.findChild("trust_local_clocks").map(YamlNode::asBoolean).ifPresent(builder::setTrustsLocalClocks);
         root.findChild("timing").map(NodeConfigFile::parseTiming).ifPresent(builder::setTiming);
         return builder.build();
     }
@@ -103,6 +105,7 @@ final class NodeConfigFile {
                 "iteration_interval_micros",
                 config.protocol().iterationInterval().toNanos() / 1000);
         values.put("read_policy", config.protocol().readPolicy().name().toLowerCase(Locale.ROOT));
+        values.put("trust_local_clocks", config.protocol().trustsLocalClocks());
         values.put("timing", formatTiming(config.protocol().timing()));
         return values;
     }

@@ -1,13 +1,20 @@
 package io.kopra.server.rpc;
 
 import io.grpc.Attributes;
+import io.kopra.client.transport.BootId;
 import io.kopra.core.clock.SenderClock;
+import io.kopra.core.proto.ClockEvidence;
 import io.kopra.server.security.Credential;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's connection, with gRPC or a framed stream. It counts the response bytes that wait for the client to read them,
@@ -31,17 +38,37 @@ final class ClientConnection {
     private final Channel socket;
     private final Credential credential;
     private final SenderClock clock;
+    private final boolean trustsLocalClocks;
     private final AtomicLong totalUnsentBytes;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong unfinishedBytes = new AtomicLong();
 
     private volatile boolean isLive;
 
-    ClientConnection(Channel socket, Credential credential, SenderClock clock, AtomicLong totalUnsentBytes) {
+    /** The client runs on this machine, so a pause that this node's clock misses would stop the client's clock too. */
+    private volatile boolean isLocal;
+
+    ClientConnection(
+            Channel socket,
+            Credential credential,
+            SenderClock clock,
+            boolean trustsLocalClocks,
+            AtomicLong totalUnsentBytes) {
         this.socket = socket;
         this.credential = credential;
         this.clock = clock;
+        this.trustsLocalClocks = trustsLocalClocks;
         this.totalUnsentBytes = totalUnsentBytes;
+        isLocal = !(socket.remoteAddress() instanceof InetSocketAddress remote) || isOwnAddress(remote.getAddress());
+    }
+
+    /** Returns true if in doubt, which costs only round trips. */
+    private static boolean isOwnAddress(InetAddress address) {
+        try {
+            return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+        } catch (SocketException e) {
+            return true;
+        }
     }
 
     static ClientConnection getConnection(Attributes callAttributes) {
@@ -69,9 +96,16 @@ final class ClientConnection {
         return credential;
     }
 
-    /** Returns the client's clock, which only the socket's thread may use. */
-    SenderClock getClock() {
-        return clock;
+    /** Takes the client's {@link BootId}, which shows a shared machine also across containers and proxies. */
+    void recordBootId(@Nullable String bootId) {
+        if (bootId != null && !bootId.isBlank() && bootId.strip().equals(BootId.VALUE)) {
+            isLocal = true;
+        }
+    }
+
+    /** Returns the evidence of the client's clock, if that is a second one. Only the socket's thread may call this. */
+    ClockEvidence recordTimestamp(long sentNanos) {
+        return clock.recordMessage(isLocal && !trustsLocalClocks ? 0 : sentNanos);
     }
 
     /** Runs {@code task} at once if the caller is on the socket's thread. */

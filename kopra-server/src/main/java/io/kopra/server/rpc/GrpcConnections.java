@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class GrpcConnections extends ServerTransportFilter {
     private static final Attributes.Key<MeteredSocket> SOCKET = Attributes.Key.create("kopra-metered-socket");
+    private static final Metadata.Key<String> BOOT_ID =
+            Metadata.Key.of("kopra-boot-id", Metadata.ASCII_STRING_MARSHALLER);
 
     private record Endpoints(
             @Nullable SocketAddress localAddress, @Nullable SocketAddress remoteAddress) {}
@@ -81,6 +83,7 @@ final class GrpcConnections extends ServerTransportFilter {
                 call.close(refusal, new Metadata());
                 return new ServerCall.Listener<>() {};
             }
+            ClientConnection.getConnection(call.getAttributes()).recordBootId(headers.get(BOOT_ID));
             return next.startCall(call, headers);
         }
 

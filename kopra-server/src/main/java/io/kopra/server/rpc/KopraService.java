@@ -31,6 +31,7 @@ public final class KopraService {
     private final Supplier<ShardMap> shardMap;
     private final Supplier<Redirect> redirect;
     private final Intervals intervals;
+    private final boolean trustsLocalClocks;
     private final LongConsumer onConnectionClosed;
     private final AtomicLong unsentBytes = new AtomicLong();
 
@@ -41,6 +42,7 @@ public final class KopraService {
             Supplier<ShardMap> shardMap,
             Supplier<Redirect> redirect,
             Intervals intervals,
+            boolean trustsLocalClocks,
             LongConsumer onConnectionClosed) {
         this.onConnectionClosed = onConnectionClosed;
         this.reactor = reactor;
@@ -48,6 +50,7 @@ public final class KopraService {
         this.shardMap = shardMap;
         this.redirect = redirect;
         this.intervals = intervals;
+        this.trustsLocalClocks = trustsLocalClocks;
     }
 
     ServerServiceDefinition bindService() {
@@ -61,8 +64,8 @@ public final class KopraService {
     }
 
     ClientConnection openConnection(Channel socket, Credential credential) {
-        ClientConnection connection =
-                new ClientConnection(socket, credential, new SenderClock(SystemClock.INSTANCE, intervals), unsentBytes);
+        ClientConnection connection = new ClientConnection(
+                socket, credential, new SenderClock(SystemClock.INSTANCE, intervals), trustsLocalClocks, unsentBytes);
         socket.closeFuture()
                 .addListener(
                         _ -> reactor.submitEvent(Priority.CLIENT, () -> onConnectionClosed.accept(connection.getId())));

@@ -134,7 +134,7 @@ public final class RequestQueue {
             if (!reads.isEmpty()) {
                 flush();
             }
-            clockEvidence = connection.getClock().recordMessage(sentNanos);
+            clockEvidence = connection.recordTimestamp(sentNanos);
         }
 
         /** Decodes and admits a request, unless its batch has an error. Returns null, or the response if it is refused. */

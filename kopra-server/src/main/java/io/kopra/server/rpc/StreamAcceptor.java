@@ -44,6 +44,7 @@ record StreamAcceptor(
         EventLoop ioThread = ioThreads.getGroup().next();
         ClientConnection connection = services.kopra().openConnection(socket, credential);
         connection.setLive(!isBulk);
+        connection.recordBootId(hello.getBootId());
         InputQueue input =
                 isBulk || ioThreads.findLiveThread() != null ? null : new InputQueue(reactor, Priority.CLIENT);
         ClientStream stream = new ClientStream(connection, services.kopra(), unfinishedMessages, input, ioThread);

@@ -62,6 +62,7 @@ class NodeConfigTest {
                         Duration.ofSeconds(7),
                         Duration.ofSeconds(8)))
                 .setReadPolicy(ReadPolicy.QUORUM)
+                .setTrustsLocalClocks(true)
                 .setIterationInterval(Duration.ofNanos(500_000))
                 .build();
 

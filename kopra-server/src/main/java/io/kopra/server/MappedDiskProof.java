@@ -2,79 +2,155 @@ package io.kopra.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.kopra.core.environment.DiskProof;
 import io.kopra.core.environment.HeapDiskProof;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
-import java.util.Objects;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link DiskProof} in a mapped file on a memory file system, so that recording a sync needs no system call. The
- * file's name is a hash of the boot id and the data directory, and a symbolic link beside it points to that directory.
+ * file's name is a hash of the boot id and the member, and a symbolic link beside it points to the data directory.
  */
 public final class MappedDiskProof implements DiskProof {
     private static final Logger LOGGER = Logger.getLogger(MappedDiskProof.class.getName());
     private static final Path MEMORY_FILE_SYSTEM = Path.of("/dev/shm");
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
+    private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
+    private static final Path MOUNT_NAMESPACE_LINK = Path.of("/proc/self/ns/mnt");
     private static final String PROOF_SUFFIX = ".proof";
-    private static final int RUN_ID_OFFSET = 0;
-    private static final int SEQUENCE_OFFSET = Long.BYTES;
-    private static final int FILE_BYTES = 2 * Long.BYTES;
+    private static final int RUN_ID_INDEX = 0;
+    private static final int SEQUENCE_INDEX = 1;
+    private static final int CONTAINER_ID_INDEX = 2;
+    private static final int FIELD_COUNT = 3;
 
-    private final MemorySegment memory;
+    private interface LinkFilter {
+        boolean matchesLink(Path link) throws IOException;
+    }
 
-    private MappedDiskProof(MemorySegment memory) {
-        this.memory = memory;
+    private final Path dataDirectory;
+    private final String containerName;
+
+    /** A copy of the file until this process records a sync, and from then on its own mapped file. */
+    private MemorySegment memory = MemorySegment.ofArray(new long[FIELD_COUNT]);
+
+    /** The link of the file that the first sync replaces, or null if there is none to replace. */
+    private @Nullable Path pendingLink;
+
+    /** {@code containerName} tells apart the processes of a host to which one path names different directories. */
+    MappedDiskProof(Path dataDirectory, String containerName) {
+        this.dataDirectory = dataDirectory;
+        this.containerName = containerName;
     }
 
     /** Opens the proof of a locked data directory. If the host offers no such memory, it ends with this process. */
     static DiskProof openProof(Path dataDirectory) {
         try {
-            return new MappedDiskProof(mapFile(dataDirectory));
+            return new MappedDiskProof(
+                    dataDirectory, Files.readString(HOST_NAME_FILE) + Files.readSymbolicLink(MOUNT_NAMESPACE_LINK));
         } catch (IOException e) {
-            LOGGER.warning("Cannot keep the disk proof in %s, so each restart waits for peers as a reboot does: %s"
-                    .formatted(MEMORY_FILE_SYSTEM, e));
+            logFailure(e);
             return new HeapDiskProof();
         }
     }
 
     /** Deletes the proof of a stopped node, as a reboot of its host does. */
     public static void deleteProof(Path dataDirectory) throws IOException {
-        deleteFiles(resolveLink(dataDirectory));
+        Path target = dataDirectory.toRealPath();
+        deleteProofs(link -> Files.readSymbolicLink(link).equals(target));
     }
 
-    private static MemorySegment mapFile(Path dataDirectory) throws IOException {
-        Path link = resolveLink(dataDirectory);
-        deleteOrphans(Objects.requireNonNull(link.getParent()));
-        if (!Files.isSymbolicLink(link)) {
-            Files.createSymbolicLink(link, dataDirectory.toRealPath());
+    @Override
+    public void selectMember(String clusterId, int memberId, String address) {
+        try {
+            String identity = String.join("\n", Files.readString(BOOT_ID_FILE), clusterId, "" + memberId, address);
+            Path link = createDirectory().resolve(computeHash(identity).toString());
+            pendingLink = link;
+            memory = readFile(link);
+        } catch (IOException e) {
+            logFailure(e);
         }
-        try (FileChannel file = FileChannel.open(
-                resolveFile(link), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            if (file.size() < FILE_BYTES) {
-                // Allocates the page now. On a full file system, a store to a hole would raise SIGBUS.
-                file.write(ByteBuffer.allocate(FILE_BYTES), 0);
+    }
+
+    @Override
+    public long getRunId() {
+        return memory.getAtIndex(ValueLayout.JAVA_LONG, RUN_ID_INDEX);
+    }
+
+    @Override
+    public long getSyncedSequence() {
+        return memory.getAtIndex(ValueLayout.JAVA_LONG, SEQUENCE_INDEX);
+    }
+
+    @Override
+    public void recordSync(long runId, long syncedSequence) {
+        // A kill between the two stores must not leave a new run id with the previous run's sequence.
+        memory.setAtIndex(ValueLayout.JAVA_LONG, SEQUENCE_INDEX, syncedSequence);
+        VarHandle.storeStoreFence();
+        memory.setAtIndex(ValueLayout.JAVA_LONG, RUN_ID_INDEX, runId);
+        if (pendingLink != null) {
+            replaceFile(pendingLink);
+            pendingLink = null;
+        }
+    }
+
+    /** Two processes of one member thus never write one file, and one that never runs leaves the other's proof alone. */
+    private void replaceFile(Path link) {
+        try {
+            long containerId = computeHash(containerName).asLong();
+            memory.setAtIndex(ValueLayout.JAVA_LONG, CONTAINER_ID_INDEX, containerId);
+            Path newFile = Files.createTempFile(link.getParent(), null, null);
+            // Allocates the page now. On a full file system, a store to a hole would raise SIGBUS.
+            Files.write(newFile, memory.toArray(ValueLayout.JAVA_BYTE));
+            try (FileChannel file = FileChannel.open(newFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                memory = file.map(FileChannel.MapMode.READ_WRITE, 0, memory.byteSize(), Arena.ofAuto());
             }
-            return file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
+            Files.deleteIfExists(link);
+            Files.move(newFile, resolveFile(link), StandardCopyOption.ATOMIC_MOVE);
+            Files.createSymbolicLink(link, dataDirectory.toRealPath());
+            // Frees the proofs of deleted data directories.
+            deleteProofs(other -> Files.notExists(Files.readSymbolicLink(other))
+                    && readFile(other).getAtIndex(ValueLayout.JAVA_LONG, CONTAINER_ID_INDEX) == containerId);
+        } catch (IOException e) {
+            logFailure(e);
+            try {
+                deleteFiles(link);
+            } catch (IOException deletionFailure) {
+                throw new UncheckedIOException("Cannot delete the outdated disk proof " + link, deletionFailure);
+            }
         }
     }
 
-    /** Returns the link for {@code dataDirectory}, in a directory that no other user can write. */
-    private static Path resolveLink(Path dataDirectory) throws IOException {
+    /** Returns zeros if the file of {@code link} does not exist. */
+    private static MemorySegment readFile(Path link) throws IOException {
+        MemorySegment fields = MemorySegment.ofArray(new long[FIELD_COUNT]);
+        try {
+            byte[] bytes = Files.readAllBytes(resolveFile(link));
+            return bytes.length == fields.byteSize() ? fields.copyFrom(MemorySegment.ofArray(bytes)) : fields;
+        } catch (NoSuchFileException _) {
+            return fields;
+        }
+    }
+
+    /** Returns a directory that no other user can write. */
+    private static Path createDirectory() throws IOException {
         UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
         Path directory = Files.createDirectories(
                 MEMORY_FILE_SYSTEM.toRealPath().resolve("kopra-" + user.getName()),
@@ -82,19 +158,23 @@ public final class MappedDiskProof implements DiskProof {
         if (!Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(user)) {
             throw new IOException("%s does not belong to user %s".formatted(directory, user.getName()));
         }
-        String identity = Files.readString(BOOT_ID_FILE) + dataDirectory.toRealPath();
-        return directory.resolve(Hashing.sha256().hashString(identity, UTF_8).toString());
+        return directory;
     }
 
     private static Path resolveFile(Path link) {
         return link.resolveSibling(link.getFileName() + PROOF_SUFFIX);
     }
 
-    /** Frees the proofs of deleted data directories. */
-    private static void deleteOrphans(Path directory) throws IOException {
-        try (DirectoryStream<Path> links = Files.newDirectoryStream(directory, Files::notExists)) {
+    private static void deleteProofs(LinkFilter filter) throws IOException {
+        try (DirectoryStream<Path> links = Files.newDirectoryStream(createDirectory(), Files::isSymbolicLink)) {
             for (Path link : links) {
-                deleteFiles(link);
+                try {
+                    if (filter.matchesLink(link)) {
+                        deleteFiles(link);
+                    }
+                } catch (NoSuchFileException _) {
+                    // Another node of this host has deleted the link.
+                }
             }
         }
     }
@@ -104,21 +184,12 @@ public final class MappedDiskProof implements DiskProof {
         Files.deleteIfExists(link);
     }
 
-    @Override
-    public long getRunId() {
-        return memory.get(ValueLayout.JAVA_LONG, RUN_ID_OFFSET);
+    private static HashCode computeHash(String text) {
+        return Hashing.sha256().hashString(text, UTF_8);
     }
 
-    @Override
-    public long getSyncedSequence() {
-        return memory.get(ValueLayout.JAVA_LONG, SEQUENCE_OFFSET);
-    }
-
-    @Override
-    public void recordSync(long runId, long syncedSequence) {
-        // A kill between the two stores must not leave a new run id with the previous run's sequence.
-        memory.set(ValueLayout.JAVA_LONG, SEQUENCE_OFFSET, syncedSequence);
-        VarHandle.storeStoreFence();
-        memory.set(ValueLayout.JAVA_LONG, RUN_ID_OFFSET, runId);
+    private static void logFailure(IOException failure) {
+        LOGGER.warning("Cannot keep the disk proof in %s, so each restart waits for peers as a reboot does: %s"
+                .formatted(MEMORY_FILE_SYSTEM, failure));
     }
 }

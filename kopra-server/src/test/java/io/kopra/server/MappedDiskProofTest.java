@@ -6,33 +6,94 @@ import io.kopra.core.environment.DiskProof;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MappedDiskProofTest {
-    @Test
-    void keepsOneProofForEachDataDirectoryUntilItIsDeleted(@TempDir Path dataDirectory, @TempDir Path otherDirectory)
-            throws IOException {
-        MappedDiskProof.openProof(dataDirectory).recordSync(7, 100);
+    private static final String ADDRESS = "node.invalid:7400";
 
-        assertThat(MappedDiskProof.openProof(otherDirectory).getRunId()).isZero();
-        assertThat(MappedDiskProof.openProof(dataDirectory))
-                .extracting(DiskProof::getRunId, DiskProof::getSyncedSequence)
-                .containsExactly(7L, 100L);
+    private final String clusterId = UUID.randomUUID().toString();
+
+    @TempDir
+    private Path dataDirectory;
+
+    @TempDir
+    private Path otherDirectory;
+
+    @Test
+    void keepsOneProofForEachMemberUntilItIsDeleted() throws IOException {
+        DiskProof proof = openProof(dataDirectory, 1);
+        proof.recordSync(7, 99);
+        proof.recordSync(7, 100);
+
+        assertThat(openProof(otherDirectory, 2).getRunId()).isZero();
+        assertProof(openProof(dataDirectory, 1), 7, 100);
         MappedDiskProof.deleteProof(dataDirectory);
-        assertThat(MappedDiskProof.openProof(dataDirectory).getRunId()).isZero();
+        assertThat(openProof(dataDirectory, 1).getRunId()).isZero();
     }
 
     @Test
-    void freesTheProofOfADeletedDataDirectory(@TempDir Path parentDirectory) throws IOException {
-        Path dataDirectory = Files.createDirectory(parentDirectory.resolve("data"));
-        MappedDiskProof.openProof(dataDirectory).recordSync(7, 100);
-        Files.delete(dataDirectory);
+    void runInAMovedDirectoryReplacesTheProofOfTheOriginal() {
+        openProof(dataDirectory, 1).recordSync(7, 100);
 
-        var _ = MappedDiskProof.openProof(parentDirectory);
+        DiskProof movedProof = openProof(otherDirectory, 1);
+        assertProof(movedProof, 7, 100);
+        movedProof.recordSync(9, 101);
 
-        assertThat(MappedDiskProof.openProof(Files.createDirectory(dataDirectory))
-                        .getRunId())
-                .isZero();
+        assertProof(openProof(dataDirectory, 1), 9, 101);
+    }
+
+    @Test
+    void membersWithTheSamePathKeepSeparateProofs() {
+        openProof(dataDirectory, 1).recordSync(7, 100);
+        openProof(dataDirectory, 2).recordSync(9, 5);
+
+        assertProof(openProof(dataDirectory, 1), 7, 100);
+    }
+
+    @Test
+    void twoProcessesOfOneMemberNeverWriteOneFile() {
+        DiskProof first = openProof(dataDirectory, 1);
+        first.recordSync(7, 100);
+        DiskProof second = openProof(otherDirectory, 1);
+        first.recordSync(7, 101);
+        assertProof(openProof(dataDirectory, 1), 7, 101);
+
+        second.recordSync(9, 50);
+        first.recordSync(7, 102);
+
+        assertProof(openProof(dataDirectory, 1), 9, 50);
+    }
+
+    @Test
+    void freesTheProofOfADeletedDataDirectoryOnlyInItsOwnContainer() throws IOException {
+        Path deletedDirectory = Files.createDirectory(dataDirectory.resolve("data"));
+        recordSyncInContainer(deletedDirectory, 1, clusterId);
+        Files.delete(deletedDirectory);
+
+        openProof(otherDirectory, 2).recordSync(9, 5);
+        assertProof(openProof(dataDirectory, 1), 7, 100);
+
+        recordSyncInContainer(otherDirectory, 2, clusterId);
+        assertThat(openProof(dataDirectory, 1).getRunId()).isZero();
+    }
+
+    private DiskProof openProof(Path directory, int memberId) {
+        DiskProof proof = MappedDiskProof.openProof(directory);
+        proof.selectMember(clusterId, memberId, ADDRESS);
+        return proof;
+    }
+
+    private void recordSyncInContainer(Path directory, int memberId, String containerName) {
+        DiskProof proof = new MappedDiskProof(directory, containerName);
+        proof.selectMember(clusterId, memberId, ADDRESS);
+        proof.recordSync(7, 100);
+    }
+
+    private static void assertProof(DiskProof proof, long runId, long syncedSequence) {
+        assertThat(proof)
+                .extracting(DiskProof::getRunId, DiskProof::getSyncedSequence)
+                .containsExactly(runId, syncedSequence);
     }
 }

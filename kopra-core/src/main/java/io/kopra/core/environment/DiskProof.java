@@ -5,6 +5,9 @@ package io.kopra.core.environment;
  * boot, and no fault of the disk changes them. A disk that holds what they attest has lost no vote.
  */
 public interface DiskProof {
+    /** Called once, before any other method. All disks of one member on this host share its proof. */
+    void selectMember(String clusterId, int memberId, String address);
+
     /** Returns the id of the incarnation that last called {@link #recordSync}, or 0 if there is no proof. */
     long getRunId();
 

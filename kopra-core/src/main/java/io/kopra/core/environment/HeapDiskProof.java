@@ -6,6 +6,9 @@ public final class HeapDiskProof implements DiskProof {
     private long syncedSequence;
 
     @Override
+    public void selectMember(String clusterId, int memberId, String address) {}
+
+    @Override
     public long getRunId() {
         return runId;
     }

@@ -85,6 +85,10 @@ public final class StartupCheck {
         copiedJoinEpochs = recovered.copiedJoinEpochs();
         lastSequence = recovered.lastSequence();
         DiskProof proof = runtime.environment().diskProof();
+        proof.selectMember(
+                nodeRecord.getClusterId(),
+                nodeRecord.getMemberId(),
+                runtime.settings().address());
         Runs.ProofResult proofResult =
                 Runs.checkProof(nodeRecord, lastSequence, proof.getRunId(), proof.getSyncedSequence());
         isDiskProven = isNewMember || proofResult == Runs.ProofResult.INTACT;

@@ -126,6 +126,27 @@ public final class BackupCreator {
     public static BackupState cancelRuns(ClusterControl control, KopraClient client, Consumer<String> progressPrinter) {
         BackupState previous = control.fetchCurrentMap().getBackup();
         control.submitChange(BackupChange.Kind.CANCEL, 0);
+        releaseBeforeImages(control, client, progressPrinter);
+        return previous;
+    }
+
+    /** Deletes the old values that ended backups have left. Throws if a backup keeps them from being deleted. */
+    public static void releaseEndedBackups(
+            ClusterControl control, KopraClient client, Consumer<String> progressPrinter) {
+        BackupState state = control.fetchCurrentMap().getBackup();
+        if (state.getCutEpoch() == 0) {
+            releaseBeforeImages(control, client, progressPrinter);
+        }
+        if (state.getCutEpoch() != 0
+                || control.fetchCurrentMap().getBackup().getStartCount() != state.getStartCount()) {
+            throw new BackupException(
+                    "UNAVAILABLE",
+                    "A backup keeps the old values of rows; wait until it ends, or run `kopra backup cancel`");
+        }
+    }
+
+    private static void releaseBeforeImages(
+            ClusterControl control, KopraClient client, Consumer<String> progressPrinter) {
         BackupTask template = BackupTask.newBuilder()
                 .setRequestTimeoutMillis((int) control.getTimeout().toMillis())
                 .build();
@@ -134,7 +155,6 @@ public final class BackupCreator {
         };
         releaseBeforeImages(
                 control, TaskRunner.createLocalRunner(template, noRepository, () -> client), progressPrinter);
-        return previous;
     }
 
     /**

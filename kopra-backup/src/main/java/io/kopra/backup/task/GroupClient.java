@@ -2,6 +2,7 @@ package io.kopra.backup.task;
 
 import com.google.protobuf.CodedInputStream;
 import io.kopra.api.KopraException;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ExportGroup;
@@ -36,9 +37,14 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
                 createExport(ExportGroup.newBuilder().setCutEpoch(cutEpoch).setOmitsContents(true)));
     }
 
-    /** A resend appends an entry although it writes nothing. */
+    /** A resend appends an entry although it writes nothing. The client sends an id of its caller as a resend. */
     public void appendEmptyEntry(String groupId) {
-        executeCommit(groupId, CommitRequest.newBuilder().setIsResend(true).setWrites(Writes.getDefaultInstance()));
+        executeCommit(
+                groupId,
+                CommitRequest.newBuilder()
+                        .setTransactionId(TransactionId.generateId(System.currentTimeMillis())
+                                .bytes())
+                        .setWrites(Writes.getDefaultInstance()));
     }
 
     static ReadRequest.Builder createExport(ExportGroup.Builder query) {

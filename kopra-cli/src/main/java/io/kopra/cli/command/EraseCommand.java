@@ -1,9 +1,13 @@
 package io.kopra.cli.command;
 
+import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.EraseDeletedDataRequest;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.BackupCreator;
+import io.kopra.backup.ClusterControl;
+import io.kopra.backup.storage.BackupException;
 import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.cli.framework.CommandResult;
@@ -11,6 +15,7 @@ import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
+import io.kopra.client.KopraClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +38,18 @@ final class EraseCommand implements KopraCommand {
 
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
-        try (AdminClient admin = connection.openAdminClient()) {
+        try (AdminClient admin = connection.openAdminClient();
+                KopraClient client = new KopraClient(connection.loadConfig())) {
             ShardMap shardMap = new MembershipAdmin(admin, connection.getTimeout())
                     .fetchView()
                     .shardMap();
             List<String> failures = new ArrayList<>();
+            try {
+                BackupCreator.releaseEndedBackups(
+                        new ClusterControl(admin, shardMap, connection.getTimeout()), client, terminal::printProgress);
+            } catch (BackupException | KopraException exception) {
+                failures.add(exception.getMessage());
+            }
             for (int site = 0; site < shardMap.getSitesCount(); site++) {
                 terminal.printProgress("Erasing in site "
                         + Text.escapeText(shardMap.getSites(site).getName()));
@@ -46,7 +58,7 @@ final class EraseCommand implements KopraCommand {
             if (!failures.isEmpty()) {
                 throw new CommandException(
                         "UNAVAILABLE",
-                        "Deleted data may remain. Repeat the command when every node runs. "
+                        "Deleted data may remain. Repeat the command when every node runs, and no backup does. "
                                 + String.join("; ", failures));
             }
             return CommandResult.createSuccess(

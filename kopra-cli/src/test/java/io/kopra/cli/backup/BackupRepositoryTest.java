@@ -19,6 +19,7 @@ import io.kopra.api.Mutations;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.Row;
@@ -336,6 +337,40 @@ class BackupRepositoryTest {
 
         cluster.runOffline(0, "verify", repository);
         assertThat(root.resolve("packs/README")).exists();
+    }
+
+    @Test
+    void finishedBackupLeavesNoBeforeImages() throws IOException {
+        createBackup(() -> addToCount("account1", 5));
+
+        assertThat(listGroupsWithBeforeImages()).isEmpty();
+    }
+
+    @Test
+    void erasureFailsDuringABackupAndReleasesTheBeforeImagesOfAnEndedOne() throws IOException {
+        try (AdminClient admin = openAdminClient()) {
+            ClusterControl control = createControl(admin);
+            control.submitChange(BackupChange.Kind.START_CUT, 7);
+            addToCount("account1", 5);
+            assertThat(cluster.eraseDeletedData(1).toString()).contains("A backup keeps the old values");
+            control.submitChange(BackupChange.Kind.END_CUT, 7);
+        }
+        assertThat(listGroupsWithBeforeImages()).containsExactly("account1");
+
+        cluster.eraseDeletedData(0);
+
+        assertThat(listGroupsWithBeforeImages()).isEmpty();
+    }
+
+    private List<String> listGroupsWithBeforeImages() throws IOException {
+        try (AdminClient admin = openAdminClient()) {
+            String address = admin.fetchShardMap(TIMEOUT).join().getMembers(0).getAddress();
+            ListGroupsRequest request =
+                    ListGroupsRequest.newBuilder().setOnlyWithBeforeImages(true).build();
+            return admin.listGroups(address, request, TIMEOUT).join().getGroupIdsList().stream()
+                    .filter(ACCOUNTS::contains)
+                    .toList();
+        }
     }
 
     /** The failure has taken effect in every second run, as after a lost response. */

@@ -100,6 +100,17 @@ final class TestCluster implements AutoCloseable {
     JsonObject runOffline(int expectedExitStatus, String... arguments) {
         List<String> commandLine = new ArrayList<>(List.of("backup"));
         commandLine.addAll(List.of(arguments));
+        return runCommand(expectedExitStatus, commandLine);
+    }
+
+    JsonObject eraseDeletedData(int expectedExitStatus) {
+        return runCommand(
+                expectedExitStatus,
+                List.of("node", "erase-deleted", "--config", configFile.toString(), "--timeout", "30"));
+    }
+
+    private static JsonObject runCommand(int expectedExitStatus, List<String> arguments) {
+        List<String> commandLine = new ArrayList<>(arguments);
         commandLine.add("--json");
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         int exitStatus = Main.runCommandLine(

@@ -102,6 +102,7 @@ final class Roles {
     final DeadLetterCounts deadLetters;
     final OutboxDispatcher outboxes;
 
+    private final BeforeImageCollector beforeImageCollector;
     private final ClusterClocks clocks;
     private final Takeovers takeovers;
     private final Retention retention;
@@ -248,6 +249,7 @@ final class Roles {
                 replicas,
                 replicaLog,
                 new UploadCollector(runtime, localVoter, replicas, this::submitCall));
+        beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
         deadLetters = new DeadLetterCounts(runtime, topology, replicas);
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
         forwarder = new Forwarder(runtime, topology, messenger, clocks);
@@ -457,6 +459,7 @@ final class Roles {
         liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();
         scrubber.runTick();
+        beforeImageCollector.runTick();
         deadLetters.runTick();
         router.getLoadSampler().rotateWindowIfDue(runtime.getNowNanos());
     }

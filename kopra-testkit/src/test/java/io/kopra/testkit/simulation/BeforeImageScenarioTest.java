@@ -1,0 +1,58 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.BackupChange;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.MembershipChange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BeforeImageScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void nodesReleaseTheBeforeImagesThatNoCommandHasReleased() {
+        // The reference model has no writes other than its own actions.
+        script.cluster.removeObserver(script.testbed.checker());
+        script.commitWrite(A);
+        submitChange(BackupChange.Kind.START_CUT);
+        script.commitWrite(A);
+        submitChange(BackupChange.Kind.END_CUT);
+        assertThat(listGroupsWithBeforeImages(A)).containsExactly(GROUP_ID);
+
+        script.runFor(Duration.ofMinutes(5).toNanos() + 5 * LEASE_NANOS);
+
+        assertThat(List.of(A, B, C))
+                .allMatch(site -> listGroupsWithBeforeImages(site).isEmpty());
+    }
+
+    private void submitChange(BackupChange.Kind kind) {
+        MembershipChange change = MembershipChange.newBuilder()
+                .setBackup(BackupChange.newBuilder().setKind(kind).setRunId(1))
+                .build();
+        script.getMachine(A)
+                .runOnNode(node ->
+                        node.changeMembership(change, error -> assertThat(error).isNull()));
+        script.runFor(2 * LEASE_NANOS);
+    }
+
+    private List<String> listGroupsWithBeforeImages(int site) {
+        List<ListGroupsResponse> pages = new ArrayList<>();
+        ListGroupsRequest request =
+                ListGroupsRequest.newBuilder().setOnlyWithBeforeImages(true).build();
+        script.getMachine(site).runOnNode(node -> node.listGroups(request, pages::add));
+        script.runUntil(() -> !pages.isEmpty());
+        return pages.getFirst().getGroupIdsList().stream()
+                .filter(GROUP_ID::equals)
+                .toList();
+    }
+}

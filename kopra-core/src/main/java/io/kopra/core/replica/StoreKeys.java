@@ -19,6 +19,7 @@ public final class StoreKeys {
     public static final ByteString SHARD_MAP = ByteString.copyFromUtf8("m");
     public static final ByteString SHARD_TERMS = ByteString.copyFromUtf8("t");
     public static final ByteString MAP_FALLBACK = ByteString.copyFromUtf8("f");
+    public static final ByteString SCRUB_RECORD = ByteString.copyFromUtf8("v");
 
     /** Before a shard's index: the join epoch of this node's last complete copy of the shard. */
     public static final ByteString COPIED_JOIN_EPOCHS = ByteString.copyFromUtf8("j");

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,12 @@ final class ScrubSchedule {
     private final long intervalNanos;
     private final ArrayDeque<String> dueGroupIds = new ArrayDeque<>();
     private long passStartNanos;
+    private long passNanos;
+
+    /** The duration of a pass that is to replace the current one, or 0. */
+    private long requestedPassNanos;
+
+    private @Nullable Runnable onRequestedPassEnd;
     private ByteString nextKey;
     private long nextScanNanos;
     private boolean isScanning;
@@ -38,6 +45,7 @@ final class ScrubSchedule {
         this.replicas = replicas;
         Duration interval = runtime.settings().timing().scrubInterval();
         intervalNanos = interval.toNanos();
+        passNanos = intervalNanos;
         // The wall clock sets the phase, so that a restart continues the pass without any saved state.
         long wallMillis = runtime.environment().clock().getWallMillis();
         passStartNanos =
@@ -51,7 +59,7 @@ final class ScrubSchedule {
     String pollGroupId() {
         if (dueGroupIds.isEmpty() && !isScanning && runtime.getNowNanos() >= nextScanNanos) {
             isScanning = true;
-            if (nextKey.equals(StoreKeys.GROUP_END)) {
+            if (requestedPassNanos != 0 || nextKey.equals(StoreKeys.GROUP_END)) {
                 startPass();
             } else {
                 scanHeaders(nextKey, computeDueKey());
@@ -60,7 +68,23 @@ final class ScrubSchedule {
         return dueGroupIds.poll();
     }
 
+    /** Replaces the current pass by one of at most {@code duration}, and runs {@code onEnd} after its last group. */
+    void requestPass(Duration duration, Runnable onEnd) {
+        requestedPassNanos = Math.min(
+                intervalNanos,
+                Math.max(
+                        TimeUnit.NANOSECONDS.convert(duration),
+                        runtime.intervals().leaseNanos()));
+        onRequestedPassEnd = onEnd;
+    }
+
     private void startPass() {
+        if (requestedPassNanos == 0 && onRequestedPassEnd != null) {
+            onRequestedPassEnd.run();
+            onRequestedPassEnd = null;
+        }
+        passNanos = requestedPassNanos == 0 ? intervalNanos : requestedPassNanos;
+        requestedPassNanos = 0;
         passStartNanos = runtime.getNowNanos();
         nextKey = ByteString.EMPTY;
         // On an idle node, a group may never have had its header written.
@@ -93,7 +117,7 @@ final class ScrubSchedule {
         int[] shards = IntStream.range(0, topology.getShardMap().getShardsCount())
                 .filter(shard -> topology.findVoters(shard) != null)
                 .toArray();
-        double progress = (double) (runtime.getNowNanos() - passStartNanos) / intervalNanos;
+        double progress = (double) (runtime.getNowNanos() - passStartNanos) / passNanos;
         if (progress >= 1) {
             return StoreKeys.GROUP_END;
         }

@@ -5,6 +5,7 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ScrubMessage;
 import io.kopra.core.replica.ActiveGroups;
@@ -16,20 +17,24 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Compares the checksums of each group's full replicas once per scrub interval, and has a replica that differs from the
  * majority copy the rows again. The leader asks for the end of its log, which no replica can have passed, so a busy
  * group is compared as well as an idle one.
+ *
+ * <p>A voter whose disk has lost votes may have forked its groups before that was noticed. So all groups are also compared
+ * after each rebuild of a lost voter, in about the time that the rebuild took.
  */
 public final class Scrubber {
     private static final int MAX_COMPARISONS = 32;
     private static final int MAX_STARTS_PER_TICK = 256;
-    private static final int MAX_REPORTED_DIVERGENCES = 16;
 
     /** Long enough to read a group of several gigabytes. */
     private static final int COMPARISON_TIMEOUT_LEASES = 30;
@@ -58,8 +63,14 @@ public final class Scrubber {
     private final ChecksumResponder responder;
     private final UploadCollector uploadCollector;
     private final ActiveGroups<Comparison> comparisons = new ActiveGroups<>();
-    private final ArrayDeque<Divergence> divergences = new ArrayDeque<>();
+    private final ScrubRecords records;
+
+    /** After a fork, two sites may each lead a group and reject the other's rows. The one with the lower index wins. */
+    private final Map<String, Long> keptUntilNanosByGroupId = new HashMap<>();
+
     private int activeVisitCount;
+    private long inspectedMapVersion;
+    private boolean isPassRequested;
 
     public Scrubber(
             NodeRuntime runtime,
@@ -79,16 +90,19 @@ public final class Scrubber {
         this.batches = batches;
         this.replicas = replicas;
         this.uploadCollector = uploadCollector;
+        records = new ScrubRecords(runtime, batches);
         schedule = new ScrubSchedule(runtime, topology, replicas);
         responder = new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog);
     }
 
-    /** Returns the latest differences that this process has found, oldest first. */
+    /** Returns the latest differences that this node has found, oldest first. */
     public Collection<Divergence> getDivergences() {
-        return divergences;
+        return records.getRecord().getDivergencesList();
     }
 
     public void runTick() {
+        trackRebuilds();
+        keptUntilNanosByGroupId.values().removeIf(untilNanos -> untilNanos <= runtime.getNowNanos());
         responder.expireQueries();
         comparisons.visitStates((replica, comparison) -> {
             if (runtime.getNowNanos() >= comparison.deadlineNanos || localVoter.findVoters(replica) == null) {
@@ -108,6 +122,37 @@ public final class Scrubber {
         }
     }
 
+    private void trackRebuilds() {
+        if (inspectedMapVersion == topology.getShardMap().getVersion()) {
+            return;
+        }
+        inspectedMapVersion = topology.getShardMap().getVersion();
+        long wallMillis = runtime.environment().clock().getWallMillis();
+        if (hasRebuildingShard()) {
+            if (isPassRequested || !records.getRecord().hasRebuildStartMillis()) {
+                isPassRequested = false;
+                records.saveRecord(records.getRecord().toBuilder().setRebuildStartMillis(wallMillis));
+            }
+        } else if (records.getRecord().hasRebuildStartMillis() && !isPassRequested) {
+            isPassRequested = true;
+            schedule.requestPass(
+                    Duration.ofMillis(wallMillis - records.getRecord().getRebuildStartMillis()), () -> {
+                        if (isPassRequested) {
+                            isPassRequested = false;
+                            records.saveRecord(records.getRecord().toBuilder().clearRebuildStartMillis());
+                        }
+                    });
+        }
+    }
+
+    private boolean hasRebuildingShard() {
+        return IntStream.range(0, topology.getShardMap().getShardsCount())
+                .filter(shard -> topology.findVoters(shard) != null)
+                .mapToObj(topology.getShardMap()::getShards)
+                .flatMap(shard -> shard.getJoinsList().stream())
+                .anyMatch(join -> join.getFormerMemberId() == ShardRecords.NO_MEMBER && !join.getIsVacant());
+    }
+
     private boolean hasCapacity() {
         return comparisons.getGroupCount() + activeVisitCount < MAX_COMPARISONS
                 && detector.isHealthy()
@@ -122,19 +167,27 @@ public final class Scrubber {
         int sites = Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites();
         int leaderSite = replica.getPromisedBallot().getSite();
         int askingSite = SiteSets.contains(sites, leaderSite) ? leaderSite : Integer.numberOfTrailingZeros(sites);
-        if (askingSite == topology.getSite() && SiteSets.countSites(sites) > 1) {
-            long deadlineNanos = runtime.getNowNanos()
-                    + COMPARISON_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
-            Comparison comparison = new Comparison(replica.getLastPosition(), sites, deadlineNanos);
+        boolean isAsking = askingSite == topology.getSite() || records.hasUnrepairedDivergence(replica.getGroupId());
+        if (isAsking && SiteSets.countSites(sites) > 1) {
+            Comparison comparison = new Comparison(replica.getLastPosition(), sites, computeDeadlineNanos());
             comparisons.putState(replica, comparison);
             sendMessage(replica, sites, comparison, ScrubMessage.newBuilder().setQuery(true));
         }
     }
 
+    private long computeDeadlineNanos() {
+        return runtime.getNowNanos()
+                + COMPARISON_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
+    }
+
     public void handleMessage(Replica replica, int site, ScrubMessage message) {
         switch (message.getKindCase()) {
             case QUERY -> responder.handleQuery(replica, site, message.getPosition());
-            case REJECTION -> responder.handleRejection(replica, message.getPosition());
+            case REJECTION -> {
+                if (site <= topology.getSite() || !keptUntilNanosByGroupId.containsKey(replica.getGroupId())) {
+                    responder.handleRejection(replica, message.getPosition());
+                }
+            }
             case CHECKSUM, REFUSAL -> handleAnswer(replica, site, message);
             case KIND_NOT_SET -> {}
         }
@@ -163,31 +216,44 @@ public final class Scrubber {
         if (SiteSets.countSites(answeredSites) > 1) {
             runtime.countEvent(EventCounts.Event.SCRUBBED_GROUPS);
         }
+        boolean isComplete = answeredSites == Placements.getRowSites(replica.getPlacement());
         if (agreeingSets.size() > 1) {
-            int majoritySites = agreeingSets.stream()
+            // Without a majority, the rows that current reads return are kept: those of the asking leader.
+            int keptSites = agreeingSets.stream()
                     .filter(sites -> 2 * SiteSets.countSites(sites) > SiteSets.countSites(answeredSites))
                     .findFirst()
+                    .or(() -> agreeingSets.stream()
+                            .filter(sites -> isComplete && SiteSets.contains(sites, topology.getSite()))
+                            .findFirst())
                     .orElse(answeredSites);
-            int rejectedSites = answeredSites & ~majoritySites;
-            sendMessage(
-                    replica,
-                    rejectedSites,
-                    comparison,
-                    ScrubMessage.newBuilder().setRejection(true));
-            recordDivergence(replica, comparison.position, rejectedSites);
+            reportDivergence(replica, comparison, answeredSites & ~keptSites);
+        } else if (isComplete) {
+            records.removeUnrepairedDivergence(replica.getGroupId());
         }
     }
 
-    private void recordDivergence(Replica replica, long position, int rejectedSites) {
+    /** No rows are discarded before the report is durable. */
+    private void reportDivergence(Replica replica, Comparison comparison, int rejectedSites) {
         runtime.countEvent(EventCounts.Event.DIVERGED_GROUPS);
-        divergences.add(Divergence.newBuilder()
-                .setGroupId(replica.getGroupId())
-                .setPosition(position)
+        String groupId = replica.getGroupId();
+        records.addDivergence(Divergence.newBuilder()
+                .setGroupId(groupId)
+                .setPosition(comparison.position)
                 .addAllRepairedSites(topology.listSiteNames(rejectedSites))
                 .build());
-        if (divergences.size() > MAX_REPORTED_DIVERGENCES) {
-            divergences.remove();
-        }
+        batches.runAfterSync(() -> replicas.withReplica(groupId, current -> {
+            boolean isKept = !SiteSets.contains(rejectedSites, topology.getSite());
+            if (rejectedSites != 0 && localVoter.findVoters(current) != null && (current.hasRows() || !isKept)) {
+                if (isKept) {
+                    keptUntilNanosByGroupId.put(groupId, computeDeadlineNanos());
+                }
+                sendMessage(
+                        current,
+                        rejectedSites,
+                        comparison,
+                        ScrubMessage.newBuilder().setRejection(true));
+            }
+        }));
     }
 
     private void sendMessage(Replica replica, int sites, Comparison comparison, ScrubMessage.Builder message) {

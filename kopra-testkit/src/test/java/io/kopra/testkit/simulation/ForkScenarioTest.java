@@ -1,0 +1,112 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.Divergence;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.environment.DiskProof;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Three sites, with full replicas at A and B. A and C commit while B is down, and C then votes with an older disk. */
+class ForkScenarioTest {
+    private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(1, 1, 1));
+
+    @BeforeEach
+    void createGroup() {
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        SetPlacement.Builder placement =
+                SetPlacement.newBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b"));
+        script.awaitSuccesses(List.of(script.execute(
+                A,
+                script.createRequest(GROUP_ID)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .setSetPlacement(placement))
+                        .build())));
+        script.runFor(LEASE_NANOS);
+        // The safety checks would report the fork.
+        script.cluster.removeObserver(script.testbed.checker());
+    }
+
+    @Test
+    @KnownBug(name = "k3_snapshot_with_disk_proof_loses_commit", failure = "the acknowledged commits")
+    void commitSurvivesASnapshotThatIncludesTheDiskProof() {
+        commitAndRollBack(1, true);
+
+        assertThat(script.readCount(GROUP_ID, B)).as("the acknowledged commits").isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 3"})
+    void forkAfterASnapshotEndsInOneHistoryAndIsReportedAfterARestart(int lostCount, int laterCount) {
+        Runnable heal = commitAndRollBack(lostCount, true);
+        script.commitWrites(B, List.of(GROUP_ID), laterCount);
+
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+        script.cluster.getMachines().forEach(machine -> machine.killProcess().run());
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(readRows(A)).isEqualTo(readRows(B));
+        assertThat(List.of(A, B))
+                .flatMap(site -> getStatus(site).getDivergencesList())
+                .isNotEmpty()
+                .allMatch(divergence -> ((Divergence) divergence).getRepairedSitesCount() == 1);
+    }
+
+    /** Leaves A cut off until the returned action runs. */
+    private Runnable commitAndRollBack(int commitCount, boolean restoresProof) {
+        Runnable restartB = script.getMachine(B).killProcess();
+        script.runFor(LEASE_NANOS);
+        MachineData data = script.getMachine(C).getData();
+        MachineData.Backup backup = data.createBackup();
+        DiskProof proof = script.getHardware(C).proof;
+        long runId = proof.getRunId();
+        long syncedSequence = proof.getSyncedSequence();
+        script.commitWrites(A, List.of(GROUP_ID), commitCount);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.isolateSites(A);
+        data.restoreBackup(backup, restoresProof).run();
+        if (restoresProof) {
+            proof.recordSync(runId, syncedSequence);
+        }
+        restartB.run();
+        script.runFor(2 * LEASE_NANOS);
+        return heal;
+    }
+
+    private List<QueryResult> readRows(int site) {
+        return script.awaitSuccesses(List.of(script.submit(
+                        site,
+                        script.createRequest(GROUP_ID)
+                                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
+                                .build())))
+                .getFirst()
+                .getResultsList();
+    }
+
+    private NodeStatus getStatus(int site) {
+        return Objects.requireNonNull(script.getMachine(site).getStatus());
+    }
+}

@@ -248,6 +248,7 @@ final class Roles {
                 batches,
                 replicas,
                 replicaLog,
+                learner,
                 new UploadCollector(runtime, localVoter, replicas, this::submitCall));
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
         deadLetters = new DeadLetterCounts(runtime, topology, replicas);

@@ -1,6 +1,7 @@
 package io.kopra.core.scrub;
 
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.paxos.Learner;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.ScrubMessage;
 import io.kopra.core.replica.ActiveGroups;
@@ -25,17 +26,23 @@ final class ChecksumResponder {
     private final GroupMessenger groupMessenger;
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
+    private final Learner learner;
     private final ActiveGroups<Query> waitingQueries = new ActiveGroups<>();
 
     /** A rejection counts once, and only for a checksum from this process, so a late one cannot discard repaired rows. */
     private final LinkedHashSet<Answer> answers = new LinkedHashSet<>();
 
     ChecksumResponder(
-            NodeRuntime runtime, GroupMessenger groupMessenger, ReplicaCache replicas, ReplicaLog replicaLog) {
+            NodeRuntime runtime,
+            GroupMessenger groupMessenger,
+            ReplicaCache replicas,
+            ReplicaLog replicaLog,
+            Learner learner) {
         this.runtime = runtime;
         this.groupMessenger = groupMessenger;
         this.replicas = replicas;
         this.replicaLog = replicaLog;
+        this.learner = learner;
         replicaLog.addCommitListener((replica, _) -> {
             Query query = waitingQueries.findState(replica);
             if (query != null && replica.getCommitPosition() >= query.position()) {
@@ -89,6 +96,11 @@ final class ChecksumResponder {
         waitingQueries.visitStates((replica, query) -> {
             if (runtime.getNowNanos() >= query.deadlineNanos()) {
                 answerQuery(replica, query);
+            } else if (query.deadlineNanos() - runtime.getNowNanos()
+                            < runtime.intervals().leaseNanos()
+                    && learner.tryAdmitOptionalFetch(replica)) {
+                // After a fork, the shorter log may have the higher ballot, so that no leader sends it the rest.
+                learner.fetchEntries(replica, query.site());
             }
         });
     }

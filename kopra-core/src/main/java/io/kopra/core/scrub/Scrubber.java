@@ -7,6 +7,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.paxos.Learner;
 import io.kopra.core.proto.ScrubMessage;
 import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.BatchWriter;
@@ -81,6 +82,7 @@ public final class Scrubber {
             BatchWriter batches,
             ReplicaCache replicas,
             ReplicaLog replicaLog,
+            Learner learner,
             UploadCollector uploadCollector) {
         this.runtime = runtime;
         this.topology = topology;
@@ -92,7 +94,7 @@ public final class Scrubber {
         this.uploadCollector = uploadCollector;
         records = new ScrubRecords(runtime, batches);
         schedule = new ScrubSchedule(runtime, topology, replicas);
-        responder = new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog);
+        responder = new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner);
     }
 
     /** Returns the latest differences that this node has found, oldest first. */

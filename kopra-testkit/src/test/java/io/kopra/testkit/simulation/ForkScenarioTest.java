@@ -7,16 +7,14 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.NodeStatus;
-import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.environment.DiskProof;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.MachineData;
-import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,11 +66,31 @@ class ForkScenarioTest {
         script.cluster.getMachines().forEach(machine -> machine.killProcess().run());
         script.runFor(2 * LEASE_NANOS);
 
-        assertThat(readRows(A)).isEqualTo(readRows(B));
+        assertSameRows();
         assertThat(List.of(A, B))
                 .flatMap(site -> getStatus(site).getDivergencesList())
                 .isNotEmpty()
                 .allMatch(divergence -> ((Divergence) divergence).getRepairedSitesCount() == 1);
+    }
+
+    @Test
+    void forkEndsInOneHistoryIfTheLongerLogHasTheLowerBallot() {
+        Runnable heal = commitAndRollBack(3, true);
+        script.commitWrite(B);
+
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertSameRows();
+    }
+
+    private void assertSameRows() {
+        ReplicaStatus first = script.describeReplica(GROUP_ID, A);
+        assertThat(script.describeReplica(GROUP_ID, B))
+                .extracting(ReplicaStatus::getHasRows, ReplicaStatus::getCommitPosition, ReplicaStatus::getChecksum)
+                .containsExactly(true, first.getCommitPosition(), first.getChecksum());
     }
 
     /** Leaves A cut off until the returned action runs. */
@@ -94,16 +112,6 @@ class ForkScenarioTest {
         restartB.run();
         script.runFor(2 * LEASE_NANOS);
         return heal;
-    }
-
-    private List<QueryResult> readRows(int site) {
-        return script.awaitSuccesses(List.of(script.submit(
-                        site,
-                        script.createRequest(GROUP_ID)
-                                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
-                                .build())))
-                .getFirst()
-                .getResultsList();
     }
 
     private NodeStatus getStatus(int site) {

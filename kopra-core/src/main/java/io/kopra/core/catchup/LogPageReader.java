@@ -26,7 +26,7 @@ record LogPageReader(StoreSnapshot snapshot, int site) {
     /** Bounds the time that one page takes on the event loop of the receiver, and then of each voter. */
     static final int MAX_PAGE_GROUPS = 128;
 
-    /** Returns the page at the query's cursor, of the shards below {@code endShard}. */
+    /** Returns the page at the query's cursor, of the shards below {@code endShard}. A log ends before a large entry. */
     LogPage readPage(LogPageQuery query, int endShard, int receiverSite) {
         LogCursor cursor = query.getCursor();
         List<ByteString> groupKeys = listRetainingGroups(cursor.getGroupKey(), endShard);
@@ -54,6 +54,10 @@ record LogPageReader(StoreSnapshot snapshot, int site) {
                     .setCommitPosition(header.getCommitPosition());
             StoredEntries entries = StoredEntries.fromHeader(header);
             while (position < header.getCommitPosition() && freeBytes > 0) {
+                if (entries.mayHaveLargeEntry(position + 1, position + 1)) {
+                    position = header.getCommitPosition();
+                    break;
+                }
                 Entry entry = entries.loadEntry(snapshot, groupKey, ++position);
                 if (entry.getSerializedSize() > query.getMaxBytes()) {
                     position = header.getCommitPosition();

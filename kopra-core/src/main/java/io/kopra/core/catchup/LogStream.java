@@ -7,6 +7,7 @@ import io.kopra.core.cluster.Standby;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.GroupLog;
 import io.kopra.core.proto.LogCursor;
 import io.kopra.core.proto.LogPage;
 import io.kopra.core.proto.LogPageQuery;
@@ -51,6 +52,11 @@ public final class LogStream {
         int sourceIndex;
         int timeoutCount;
         int pageCount;
+
+        /** The group in which the last page ended, and how many entries it had left after its first page. */
+        String unfinishedGroupId = "";
+
+        long initialLagCount;
 
         Transfer(ShardSlice slice, int sourceIndex) {
             this.slice = slice;
@@ -269,7 +275,26 @@ public final class LogStream {
                 source.getSite(),
                 page.getLogsList(),
                 pacer.getRate()::recordPageDelay,
-                () -> finishPage(transfer, page.hasNextCursor() ? page.getNextCursor() : null));
+                () -> finishPage(transfer, page.hasNextCursor() ? chooseNextCursor(transfer, page) : null));
+    }
+
+    /** Leaves a group whose log grows faster than it is read. Its fetches are larger than pages. */
+    private static LogCursor chooseNextCursor(Transfer transfer, LogPage page) {
+        LogCursor cursor = page.getNextCursor();
+        if (cursor.getPosition() == 0) {
+            return cursor;
+        }
+        GroupLog log = page.getLogsList().getLast();
+        long lagCount = log.getCommitPosition() - cursor.getPosition();
+        if (!log.getGroupId().equals(transfer.unfinishedGroupId)) {
+            transfer.unfinishedGroupId = log.getGroupId();
+            transfer.initialLagCount = lagCount;
+        }
+        return lagCount <= transfer.initialLagCount
+                ? cursor
+                : LogCursor.newBuilder()
+                        .setGroupKey(StoreKeys.createSuccessorKey(cursor.getGroupKey()))
+                        .build();
     }
 
     private void finishPage(Transfer transfer, @Nullable LogCursor nextCursor) {

@@ -1,8 +1,10 @@
 package io.kopra.core.catchup;
 
+import io.kopra.api.Limits;
 import io.kopra.api.Shards;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
@@ -40,45 +42,70 @@ public final class LogStreamSource {
     }
 
     public void handlePageQuery(Peer peer, long shardMapVersion, CatchUpMessage query) {
-        answerQuery(
-                peer,
-                shardMapVersion,
-                query,
-                reader -> CatchUpMessage.newBuilder()
-                        .setPage(Compression.compressBytes(
-                                reader.readPage(query.getPageQuery(), query.getEndShard(), peer.getSite())
-                                        .toByteString())));
+        // The page has under twice its size, and the reader may hold one more entry, which it omits.
+        long maxReplyBytes =
+                2L * query.getPageQuery().getMaxBytes() + Limits.MAX_VALUE_BYTES / ReplyQueue.COMPRESSION_COPY_COUNT;
+        messenger
+                .getReplyQueues()
+                .background()
+                .submitRequest(
+                        peer.getMemberId(),
+                        new ReplyQueue.Request(
+                                query,
+                                maxReplyBytes,
+                                ReplyQueue.COMPRESSION_COPY_COUNT,
+                                permit -> answerQuery(
+                                        peer,
+                                        shardMapVersion,
+                                        query,
+                                        reader -> CatchUpMessage.newBuilder()
+                                                .setPage(Compression.compressBytes(reader.readPage(
+                                                                query.getPageQuery(),
+                                                                query.getEndShard(),
+                                                                peer.getSite())
+                                                        .toByteString())),
+                                        () -> permit.retainBytes(0)),
+                                () -> {}));
     }
 
     public void handleAppliedQuery(Peer peer, long shardMapVersion, CatchUpMessage query) {
         int shardCount = topology.getShardMap().getShardsCount();
-        answerQuery(peer, shardMapVersion, query, reader -> {
-            GroupPositions.Builder reply = GroupPositions.newBuilder();
-            for (String groupId : query.getAppliedQuery().getGroupIdsList()) {
-                reply.addPositions(reader.readAppliedPosition(
-                        StoreKeys.createGroupKey(Shards.computeShard(groupId, shardCount), groupId)));
-            }
-            return CatchUpMessage.newBuilder().setAppliedReply(reply);
-        });
+        answerQuery(
+                peer,
+                shardMapVersion,
+                query,
+                reader -> {
+                    GroupPositions.Builder reply = GroupPositions.newBuilder();
+                    for (String groupId : query.getAppliedQuery().getGroupIdsList()) {
+                        reply.addPositions(reader.readAppliedPosition(
+                                StoreKeys.createGroupKey(Shards.computeShard(groupId, shardCount), groupId)));
+                    }
+                    return CatchUpMessage.newBuilder().setAppliedReply(reply);
+                },
+                () -> {});
     }
 
     private void answerQuery(
             Peer peer,
             long shardMapVersion,
             CatchUpMessage query,
-            Function<LogPageReader, CatchUpMessage.Builder> job) {
+            Function<LogPageReader, CatchUpMessage.Builder> job,
+            Runnable onFinished) {
         if (shardMapVersion != topology.getShardMap().getVersion()
                 || IntStream.range(query.getFirstShard(), query.getEndShard())
                         .anyMatch(shard -> topology.findVotersIfVoting(shard) == null)) {
+            onFinished.run();
             return;
         }
         int site = topology.getSite();
         runtime.queryStore(
-                snapshot -> job.apply(new LogPageReader(snapshot, site)).setQueryId(query.getQueryId()),
-                reply -> messenger.sendToMember(
-                        peer.getMemberId(),
-                        Lane.BULK,
-                        NodeMessage.newBuilder().setCatchUp(reply).build()));
+                snapshot -> job.apply(new LogPageReader(snapshot, site)).setQueryId(query.getQueryId()), reply -> {
+                    messenger.sendToMember(
+                            peer.getMemberId(),
+                            Lane.BULK,
+                            NodeMessage.newBuilder().setCatchUp(reply).build());
+                    onFinished.run();
+                });
     }
 
     /** Drops the entries that the sender has found to be stable. */

@@ -109,7 +109,9 @@ public final class Repairer {
             if (replica.hasTail()) {
                 replicator.resumeTail(replica);
             }
-        } else if (voters.hasLiveMajority() && runtime.getNowNanos() >= replica.getActivity().nextElectionNanos) {
+        } else if (voters.hasLiveMajority()
+                && elections.canLead(replica)
+                && runtime.getNowNanos() >= replica.getActivity().nextElectionNanos) {
             replica.getActivity().nextElectionNanos =
                     runtime.getNowNanos() + runtime.intervals().getRetryNanos();
             elections.startElection(replica, false);
@@ -132,12 +134,12 @@ public final class Repairer {
             replicator.resendEntries(
                     replica, site, Math.min(logEnd.getPosition(), replica.getLastPosition()) + 1, lane);
         } else if (replica.getCommitPosition() > fetch.getCommitPosition()) {
-            learner.sendCommittedEntries(
-                    replica,
-                    site,
-                    fetch.getCommitPosition(),
-                    fetch.getIsBackground(),
-                    usedLane -> resolveTail(replica, site, fetch, usedLane));
+            learner.sendCommittedEntries(replica, site, fetch, usedLane -> {
+                if (usedLane != lane) {
+                    replicator.keepOnBulkLane(replica);
+                }
+                resolveTail(replica, site, fetch, usedLane);
+            });
         } else {
             resolveTail(replica, site, fetch, lane);
         }

@@ -1,6 +1,7 @@
 package io.kopra.core.catchup;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
@@ -16,6 +17,7 @@ import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.TransferChunk;
@@ -29,16 +31,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Chunks may come from different positions and different sources. After each chunk, the receiver applies the entries
  * that it has committed since the previous one. Effects are idempotent, so that brings every range received so far to
- * its own commit position. The receiver asks for one chunk at a time, which sets the pace.
+ * its own commit position. The receiver asks for one chunk at a time, which sets the pace. It reserves the
+ * memory of each chunk before it asks.
  */
 public final class SnapshotReceiver {
     /** Most groups fit in the first chunk, so many transfers can run at once. */
     private static final int FIRST_CHUNK_BYTES = 64 << 10;
 
-    private static final int LARGE_CHUNK_BYTES = 2 << 20;
+    static final int LARGE_CHUNK_BYTES = 2 << 20;
     private static final int MAX_TRANSFERS = 512;
     private static final int MAX_LARGE_TRANSFERS = 8;
-    private static final int MAX_BUFFERED_BYTES = 32 << 20;
+
+    /** A chunk is on the heap compressed and decoded. */
+    private static final int COPY_COUNT = 2;
 
     private record ReceivedChunk(SnapshotChunk message, TransferChunk records) {}
 
@@ -60,6 +65,18 @@ public final class SnapshotReceiver {
         long requestNanos;
         boolean isLarge;
 
+        /** The source has reported that the next chunk does not fit in a small reservation. */
+        boolean hasLargeRow;
+
+        /** Held from the request for a chunk until that is applied. A chunk that arrives without it is dropped. */
+        ByteBudget.@Nullable Reservation reservation;
+
+        /** The transfer waits for its reservation, the pacer or a worker, and so has no timeout. */
+        boolean isWaiting;
+
+        /** A source in {@link #failedSites} may still answer. */
+        boolean isOverdue;
+
         Transfer(long id, long position) {
             this.id = id;
             this.position = position;
@@ -74,8 +91,10 @@ public final class SnapshotReceiver {
     private final Learner learner;
     private final Retention retention;
     private final BulkPacer pacer;
+    private final ByteBudget chunkBudget;
     private final ActiveGroups<Transfer> transfers = new ActiveGroups<>();
     private int largeTransferCount;
+    private long bufferedBytes;
 
     public SnapshotReceiver(
             NodeRuntime runtime,
@@ -94,6 +113,7 @@ public final class SnapshotReceiver {
         this.learner = learner;
         this.retention = retention;
         this.pacer = pacer;
+        chunkBudget = new ByteBudget(runtime.settings().capacity().getTransferBytes());
         replicaLog.addCommitListener(this::bufferEntry);
     }
 
@@ -111,9 +131,11 @@ public final class SnapshotReceiver {
 
     private void bufferEntry(Replica replica, Entry entry) {
         Transfer transfer = replica.hasRows() ? null : transfers.findState(replica);
-        if (transfer != null && transfer.bufferedBytes < MAX_BUFFERED_BYTES) {
+        if (transfer != null && bufferedBytes < runtime.settings().capacity().getTransferBytes()) {
             transfer.bufferedEffects.add(entry.getEffects());
-            transfer.bufferedBytes += entry.getEffects().size();
+            long byteCount = (long) entry.getEffects().size() + Limits.ROW_OVERHEAD_BYTES;
+            transfer.bufferedBytes += byteCount;
+            bufferedBytes += byteCount;
         }
     }
 
@@ -137,7 +159,39 @@ public final class SnapshotReceiver {
 
     private void removeTransfer(Replica replica, Transfer transfer) {
         largeTransferCount -= transfer.isLarge ? 1 : 0;
+        bufferedBytes -= transfer.bufferedBytes;
         transfers.removeState(replica);
+        releaseReservation(transfer);
+    }
+
+    /** The store's queue holds an applied chunk until it is written. */
+    private void releaseReservation(Transfer transfer) {
+        if (transfer.reservation != null) {
+            batches.runAfterWrite(transfer.reservation::releaseBytes);
+            transfer.reservation = null;
+        }
+    }
+
+    private void reserveChunk(Replica replica, Transfer transfer) {
+        if (!transfer.isLarge && !transfer.nextKey.isEmpty() && largeTransferCount < MAX_LARGE_TRANSFERS) {
+            transfer.isLarge = true;
+            largeTransferCount++;
+        }
+        transfer.isWaiting = true;
+        int maxChunkBytes = isLargeChunk(transfer) ? LARGE_CHUNK_BYTES + Limits.MAX_VALUE_BYTES : 2 * FIRST_CHUNK_BYTES;
+        chunkBudget.reserveBytes((long) COPY_COUNT * maxChunkBytes, reservation -> {
+            transfer.isWaiting = false;
+            if (transfer.equals(findTransfer(replica))) {
+                transfer.reservation = reservation;
+                requestChunk(replica, transfer);
+            } else {
+                reservation.releaseBytes();
+            }
+        });
+    }
+
+    private static boolean isLargeChunk(Transfer transfer) {
+        return transfer.isLarge || transfer.hasLargeRow;
     }
 
     private void requestChunk(Replica replica, Transfer transfer) {
@@ -147,20 +201,25 @@ public final class SnapshotReceiver {
         int rowSites = sources & Placements.getRowSites(replica.getPlacement());
         transfer.requestNanos = runtime.getNowNanos();
         if (sources == 0 || batches.isBacklogged() || runtime.isDiskFull()) {
+            if (!transfer.isOverdue) {
+                releaseReservation(transfer);
+            }
+            transfer.isOverdue = false;
             transfer.failedSites = 0;
             transfer.sourceSite = localVoter.getSite();
             return;
         }
-        if (!transfer.isLarge && !transfer.nextKey.isEmpty() && largeTransferCount < MAX_LARGE_TRANSFERS) {
-            transfer.isLarge = true;
-            largeTransferCount++;
+        if (transfer.reservation == null) {
+            reserveChunk(replica, transfer);
+            return;
         }
         transfer.sourceSite = voters.findNearestSite(localVoter.getSite(), rowSites == 0 ? sources : rowSites);
         SnapshotRequest.Builder request = SnapshotRequest.newBuilder()
                 .setTransferId(transfer.id)
                 .setStartKey(transfer.nextKey)
                 .setMinPosition(transfer.position)
-                .setMaxBytes(transfer.isLarge ? LARGE_CHUNK_BYTES : FIRST_CHUNK_BYTES);
+                .setAcceptsLargeRow(isLargeChunk(transfer))
+                .setMaxBytes(isLargeChunk(transfer) ? LARGE_CHUNK_BYTES : FIRST_CHUNK_BYTES);
         groupMessenger.sendMessage(
                 replica,
                 transfer.sourceSite,
@@ -169,14 +228,27 @@ public final class SnapshotReceiver {
     }
 
     public void handleChunk(Replica replica, int site, SnapshotChunk chunk) {
-        if (findWaitingTransfer(replica, chunk) != null) {
-            String groupId = replica.getGroupId();
-            runtime.environment()
-                    .workers()
-                    .submitJob(
-                            () -> Optional.ofNullable(SnapshotChunks.decodeChunk(groupId, chunk)),
-                            records -> handleDecodedChunk(replica, site, chunk, records.orElse(null)));
+        Transfer transfer = findWaitingTransfer(replica, chunk);
+        if (transfer == null || transfer.reservation == null || transfer.isWaiting) {
+            return;
         }
+        if (chunk.getHasLargeRow()) {
+            if (!isLargeChunk(transfer)) {
+                transfer.hasLargeRow = true;
+                releaseReservation(transfer);
+                requestChunk(replica, transfer);
+            }
+            return;
+        }
+        String groupId = replica.getGroupId();
+        // A refusal takes no memory, and must not make the transfer drop a chunk from another source.
+        transfer.isWaiting = !chunk.getIsRefused();
+        runtime.environment()
+                .workers()
+                .submitJob(() -> Optional.ofNullable(SnapshotChunks.decodeChunk(groupId, chunk)), records -> {
+                    transfer.isWaiting &= chunk.getIsRefused();
+                    handleDecodedChunk(replica, site, chunk, records.orElse(null));
+                });
     }
 
     /** Returns the transfer whose next chunk is {@code chunk}. A replica stays cached while it has a transfer. */
@@ -196,7 +268,7 @@ public final class SnapshotReceiver {
             return;
         }
         if (records == null) {
-            if (site == transfer.sourceSite) {
+            if (site == transfer.sourceSite && !transfer.isWaiting) {
                 transfer.failedSites |= SiteSets.of(site);
                 requestChunk(replica, transfer);
             }
@@ -221,14 +293,19 @@ public final class SnapshotReceiver {
         replicaLog.logTransfer(received.records(), _ -> replica);
         GroupRecord.Builder record = GroupRecord.newBuilder().addAllSnapshotEffects(transfer.bufferedEffects);
         transfer.bufferedEffects.clear();
+        bufferedBytes -= transfer.bufferedBytes;
         transfer.bufferedBytes = 0;
+        transfer.hasLargeRow = false;
+        transfer.isOverdue = false;
+        releaseReservation(transfer);
         transfer.position = replica.getCommitPosition();
         transfer.waitingChunk = null;
         transfer.nextKey = chunk.getNextKey();
         if (!transfer.nextKey.isEmpty()) {
             replicaLog.logRecord(replica, record);
-            transfer.requestNanos = runtime.getNowNanos();
+            transfer.isWaiting = true;
             pacer.acquireBytes(received.records().sizeBytes(), () -> {
+                transfer.isWaiting = false;
                 if (transfer.equals(findTransfer(replica))) {
                     requestChunk(replica, transfer);
                 }
@@ -247,7 +324,10 @@ public final class SnapshotReceiver {
         transfers.visitStates((replica, transfer) -> {
             boolean isRequested = transfer.sourceSite != localVoter.getSite();
             long timeoutNanos = isRequested ? 2 * runtime.intervals().leaseNanos() : 0;
-            if (findTransfer(replica) != null && runtime.getNowNanos() - transfer.requestNanos > timeoutNanos) {
+            if (findTransfer(replica) != null
+                    && !transfer.isWaiting
+                    && runtime.getNowNanos() - transfer.requestNanos > timeoutNanos) {
+                transfer.isOverdue |= isRequested;
                 transfer.failedSites |= SiteSets.of(transfer.sourceSite);
                 transfer.waitingChunk = null;
                 requestChunk(replica, transfer);

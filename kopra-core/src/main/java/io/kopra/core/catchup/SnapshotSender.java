@@ -1,5 +1,8 @@
 package io.kopra.core.catchup;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
+import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.proto.SnapshotRequest;
 import io.kopra.core.replica.GroupMessenger;
@@ -8,6 +11,8 @@ import io.kopra.core.replica.ReplicaCache;
 
 /** Serves chunks of a group's rows. It keeps no state: each chunk is read at the position that the rows then have. */
 public final class SnapshotSender {
+    private record ChunkKey(String groupId, long transferId, ByteString startKey) {}
+
     private final GroupMessenger groupMessenger;
     private final ReplicaCache replicas;
 
@@ -17,28 +22,43 @@ public final class SnapshotSender {
     }
 
     public void handleRequest(Replica replica, int site, SnapshotRequest request) {
+        int maxBytes = Math.min(request.getMaxBytes(), SnapshotReceiver.LARGE_CHUNK_BYTES);
+        groupMessenger.queueReply(
+                groupMessenger.messenger().getReplyQueues().background(),
+                replica,
+                site,
+                new ChunkKey(replica.getGroupId(), request.getTransferId(), request.getStartKey()),
+                maxBytes + Limits.MAX_VALUE_BYTES,
+                ReplyQueue.COMPRESSION_COPY_COUNT,
+                permit -> readChunk(replica, site, request, maxBytes, permit));
+    }
+
+    private void readChunk(Replica replica, int site, SnapshotRequest request, int maxBytes, ReplyQueue.Permit permit) {
         SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder()
                 .setTransferId(request.getTransferId())
                 .setStartKey(request.getStartKey());
         if (!replica.hasRows() || replica.getCommitPosition() < request.getMinPosition()) {
-            sendChunk(replica, site, chunk.setIsRefused(true));
+            sendChunk(replica, site, chunk.setIsRefused(true), permit);
             return;
         }
         chunk.setPosition(replica.getCommitPosition()).setState(replica.getState());
         replicas.queryRows(
                 replica,
-                rows -> SnapshotChunks.encodeChunk(
-                        replica.getGroupId(),
-                        chunk,
-                        SnapshotChunks.readRows(rows, request.getStartKey(), request.getMaxBytes())),
-                filled -> sendChunk(replica, site, filled));
+                view -> {
+                    SnapshotChunks.Rows rows = SnapshotChunks.readRows(view, request.getStartKey(), maxBytes);
+                    return request.getAcceptsLargeRow() || rows.effects().size() <= 2 * maxBytes
+                            ? SnapshotChunks.encodeChunk(replica.getGroupId(), chunk, rows)
+                            : chunk.setHasLargeRow(true);
+                },
+                filled -> sendChunk(replica, site, filled, permit));
     }
 
-    private void sendChunk(Replica replica, int site, SnapshotChunk.Builder chunk) {
+    private void sendChunk(Replica replica, int site, SnapshotChunk.Builder chunk, ReplyQueue.Permit permit) {
         groupMessenger.sendMessage(
                 replica,
                 site,
                 true,
                 replica.createMessage().setSnapshotChunk(chunk).build());
+        permit.finishReply(chunk.getRecords().size());
     }
 }

@@ -35,7 +35,7 @@ public final class Messenger {
     private static final int TARGET_FRAME_BYTES = 1 << 20;
 
     /** A message of this size goes on the bulk lane, where it delays no small one. */
-    private static final int BULK_MESSAGE_BYTES = 256 << 10;
+    static final int BULK_MESSAGE_BYTES = 256 << 10;
 
     /** The unsent messages for one member on one lane. */
     private static final class Channel {
@@ -69,6 +69,7 @@ public final class Messenger {
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
     private final ArrayDeque<ReplicaMessage> localMessages = new ArrayDeque<>();
 
+    private final ReplyQueues replyQueues;
     private long groupMessageCount;
 
     /**
@@ -90,6 +91,24 @@ public final class Messenger {
         for (Lane lane : Lane.values()) {
             channels.put(lane, new HashMap<>());
         }
+        replyQueues = ReplyQueues.createQueues(runtime, this);
+    }
+
+    public ReplyQueues getReplyQueues() {
+        return replyQueues;
+    }
+
+    /** Returns the size of the unsent messages that a further one for the member would wait for. */
+    long countQueuedBytes(int memberId, Lane lane) {
+        Channel channel = Objects.requireNonNull(channels.get(lane)).get(memberId);
+        Peer relay = findRelay(memberId);
+        Member nextHop = relay == null ? topology.findMember(memberId) : relay.getMember();
+        if (channel == null || nextHop == null) {
+            return 0;
+        }
+        return runtime.environment().network().countQueuedBytes(nextHop.getAddress(), lane)
+                + channel.frameBytes
+                + channel.replicaMessages.getByteCount();
     }
 
     public static Lane selectLane(int messageBytes) {

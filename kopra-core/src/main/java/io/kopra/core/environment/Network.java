@@ -16,4 +16,9 @@ public interface Network {
      * and is fastest when each lane keeps its order.
      */
     void sendFrame(String address, Lane lane, Frame frame);
+
+    /** Returns the size of the frames for {@code address} that {@code lane} has taken and not yet sent. */
+    default long countQueuedBytes(String address, Lane lane) {
+        return 0;
+    }
 }

@@ -114,6 +114,7 @@ public final class Membership {
                 replicaLog,
                 terms,
                 this::sendMessage,
+                messenger.getReplyQueues().background(),
                 maxLeaseNanos,
                 this::createSummary);
         cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);

@@ -55,6 +55,11 @@ public record NodeSettings(String nodeName, String address, Timing timing, Capac
      * @param watchHistoryBytes the size of the off-heap buffer of recent changes that watches resume from
      */
     public record Capacity(int maxCachedGroups, long maxBufferedBytes, long maxRedoBytes, int watchHistoryBytes) {
+        /** Returns the budget of each stage of the transfers between nodes. It has space for several of the largest rows. */
+        public long getTransferBytes() {
+            return Math.max(maxBufferedBytes, 32L << 20);
+        }
+
         public static Capacity computeForHeap(long heapBytes) {
             return new Capacity(
                     (int) Math.min(heapBytes / 2048, 16_000_000),

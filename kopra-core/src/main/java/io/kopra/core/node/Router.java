@@ -88,7 +88,12 @@ public final class Router {
             forwarder.forwardToShard(call);
         } else {
             loadSampler.countRequest(call.getRequest().getGroupId());
-            replicas.withReplica(call.getRequest().getGroupId(), replica -> serveCall(replica, call));
+            if (!replicas.tryWithReplica(
+                    call.getRequest().getGroupId(),
+                    call.getCall().getSerializedSize(),
+                    replica -> serveCall(replica, call))) {
+                call.refuseForNodeOverload("Too many bytes of requests wait for their groups to be read from the disk");
+            }
         }
     }
 

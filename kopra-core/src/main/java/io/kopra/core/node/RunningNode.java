@@ -89,7 +89,7 @@ final class RunningNode implements Membership.Host {
                 runtime, topology, this::createFrame, batches::getSyncedVoteSequence, peerRecords::getRunId);
         detector = new FailureDetector(
                 runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
-        replicas = new ReplicaCache(runtime, topology, batches, recovered);
+        replicas = new ReplicaCache(runtime, topology, batches, recovered, nodeRecord.getIncarnation());
         ShardTerms terms = new ShardTerms(topology, batches, recovered.terms());
         ReplicaLog replicaLog = new ReplicaLog(runtime, topology, batches, replicas, recovered);
         localVoter = new LocalVoter(topology, terms, incarnation);
@@ -354,7 +354,7 @@ final class RunningNode implements Membership.Host {
             handleIfFromVoter(cached, sender, message);
         } else if (!replicas.isBacklogged()) {
             int incarnation = peerRecords.getIncarnation(sender.memberId());
-            replicas.withReplica(message.groupId(), replica -> {
+            var _ = replicas.tryWithReplica(message.groupId(), message.getPayloadBytes(), replica -> {
                 // A sender that restarted during the load may already hold a grant that excludes its earlier messages.
                 if (peerRecords.getIncarnation(sender.memberId()) == incarnation) {
                     handleIfFromVoter(replica, sender, message);

@@ -13,6 +13,7 @@ import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.HeapTails;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -73,6 +74,11 @@ public final class Elections {
         this.replicator = replicator;
         this.leases = leases;
         backoff = new ElectionBackoff(runtime);
+    }
+
+    /** Returns whether the heap has space to keep the replica's tail until it commits. */
+    public boolean canLead(Replica replica) {
+        return replicas.getTails().canLead(replica);
     }
 
     /** Tries to become the group's leader, unless this node is it or is already trying. The replica must have rows. */
@@ -173,10 +179,19 @@ public final class Elections {
 
     public void handlePromise(Replica replica, int site, Promise promise) {
         Election election = findElection(replica);
-        if (election != null && Ballots.isSame(election.ballot, promise.getBallot())) {
+        if (election != null
+                && Ballots.isSame(election.ballot, promise.getBallot())
+                && canAdoptTail(replica, promise)) {
             election.promisesBySite.put(site, promise);
             advanceElection(replica);
         }
+    }
+
+    /** A candidate with a large tail is already counted. Another drops the promise, and repeats its Prepare. */
+    private boolean canAdoptTail(Replica replica, Promise promise) {
+        return !replicas.getTails().isFull(true)
+                || HeapTails.hasLargeTail(replica)
+                || Accepts.countBytes(promise.getTailList()) < HeapTails.LARGE_TAIL_BYTES;
     }
 
     /** Takes the lead once a majority has promised, and this replica has every entry that they know to be committed. */

@@ -1,6 +1,8 @@
 package io.kopra.core.paxos;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
+import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Entry;
@@ -24,11 +26,19 @@ public final class Learner {
     /** A reply ends after the entry that brings it to this size. The receiver then asks for more. */
     private static final int TARGET_REPLY_BYTES = 1 << 20;
 
+    /** Replies double up to this size, which is more than a leader proposes for one group in a round trip. */
+    private static final int MAX_REPLY_BYTES = 12 << 20;
+
+    /** Bounds the objects of a reply, and its time on the event loop. */
+    private static final int MAX_REPLY_ENTRIES = 16_384;
+
     /** Thousands of background fetches are in flight at once, so their replies are smaller. */
     private static final int TARGET_BACKGROUND_REPLY_BYTES = 64 << 10;
 
     /** So few missed entries cost little more than the write that needs them, and are not paced. */
     static final int MAX_UNPACED_ENTRIES = 16;
+
+    private record ReplyKey(String groupId, long afterPosition) {}
 
     private final NodeRuntime runtime;
     private final GroupMessenger groupMessenger;
@@ -100,37 +110,81 @@ public final class Learner {
 
     /**
      * Sends {@code site} the committed entries after {@code afterPosition} that are still retained. If they reach the
-     * commit position, calls {@code onComplete} with the lane that they took.
+     * commit position, calls {@code onComplete} with the lane that they took. A reply from the store may wait or be dropped.
      */
     public void sendCommittedEntries(
             Replica replica, int site, long afterPosition, boolean isBackground, Consumer<Lane> onComplete) {
-        long firstPosition = Math.max(afterPosition, replica.getStablePosition()) + 1;
-        long lastStoredPosition = replica.getFirstHeapPosition() - 1;
-        Learn.Builder learn = Learn.newBuilder().setFirstPosition(firstPosition).setIsBackground(isBackground);
-        if (firstPosition > lastStoredPosition) {
-            finishLearn(replica, site, learn, onComplete);
+        sendCommittedEntries(
+                replica,
+                site,
+                Fetch.newBuilder()
+                        .setCommitPosition(afterPosition)
+                        .setIsBackground(isBackground)
+                        .build(),
+                onComplete);
+    }
+
+    /** Like the method above, in answer to {@code fetch}. */
+    public void sendCommittedEntries(Replica replica, int site, Fetch fetch, Consumer<Lane> onComplete) {
+        Learn.Builder learn = createLearn(replica, fetch);
+        if (learn.getFirstPosition() >= replica.getFirstHeapPosition()) {
+            finishLearn(replica, site, learn, getTargetBytes(fetch), onComplete);
             return;
         }
+        // Entries that reach the store while the reply waits are left to the next one, which reserves memory for them.
+        long lastStoredPosition = replica.getFirstHeapPosition() - 1;
+        boolean isLarge = replica.getStoredEntries().mayHaveLargeEntry(learn.getFirstPosition(), lastStoredPosition);
+        groupMessenger.queueReply(
+                groupMessenger
+                        .messenger()
+                        .getReplyQueues()
+                        .selectQueue(fetch.getIsBackground(), isLarge || getTargetBytes(fetch) > TARGET_REPLY_BYTES),
+                replica,
+                site,
+                new ReplyKey(replica.getGroupId(), fetch.getCommitPosition()),
+                getTargetBytes(fetch) + (isLarge ? ReplyQueue.LARGE_ITEM_BYTES : Limits.MAX_VALUE_BYTES),
+                1,
+                permit -> sendStoredEntries(replica, site, fetch, lastStoredPosition, permit, onComplete));
+    }
+
+    private static Learn.Builder createLearn(Replica replica, Fetch fetch) {
+        return Learn.newBuilder()
+                .setFirstPosition(Math.max(fetch.getCommitPosition(), replica.getStablePosition()) + 1)
+                .setIsBackground(fetch.getIsBackground());
+    }
+
+    private void sendStoredEntries(
+            Replica replica,
+            int site,
+            Fetch fetch,
+            long lastStoredPosition,
+            ReplyQueue.Permit permit,
+            Consumer<Lane> onComplete) {
+        Learn.Builder learn = createLearn(replica, fetch);
         ByteString groupKey = replica.getGroupKey();
         StoredEntries storedEntries = replica.getStoredEntries();
-        int maxBytes = getTargetBytes(learn);
+        long firstPosition = learn.getFirstPosition();
+        long lastPosition = Math.min(lastStoredPosition, firstPosition + MAX_REPLY_ENTRIES - 1);
+        int maxBytes = getTargetBytes(fetch);
         replica.addPin();
         runtime.queryStore(
-                snapshot -> storedEntries.loadEntries(snapshot, groupKey, firstPosition, lastStoredPosition, maxBytes),
+                snapshot -> storedEntries.loadEntries(snapshot, groupKey, firstPosition, lastPosition, maxBytes),
                 entries -> {
                     replica.removePin();
-                    finishLearn(replica, site, learn.addAllEntries(entries), onComplete);
+                    finishLearn(replica, site, learn.addAllEntries(entries), maxBytes, onComplete);
+                    permit.finishReply(Accepts.countBytes(entries));
                 });
     }
 
-    private void finishLearn(Replica replica, int site, Learn.Builder learn, Consumer<Lane> onComplete) {
+    private void finishLearn(Replica replica, int site, Learn.Builder learn, int maxBytes, Consumer<Lane> onComplete) {
         long nextPosition = learn.getFirstPosition() + learn.getEntriesCount();
         long byteCount = learn.getEntriesList().stream()
                 .mapToLong(Entry::getSerializedSize)
                 .sum();
         while (nextPosition >= replica.getFirstHeapPosition()
                 && nextPosition <= replica.getCommitPosition()
-                && byteCount < getTargetBytes(learn)) {
+                && byteCount < maxBytes
+                && learn.getEntriesCount() < MAX_REPLY_ENTRIES) {
             Entry entry = replica.getEntry(nextPosition++);
             learn.addEntries(entry);
             byteCount += entry.getSerializedSize();
@@ -154,8 +208,10 @@ public final class Learner {
         }
     }
 
-    private static int getTargetBytes(Learn.Builder learn) {
-        return learn.getIsBackground() ? TARGET_BACKGROUND_REPLY_BYTES : TARGET_REPLY_BYTES;
+    private static int getTargetBytes(Fetch fetch) {
+        return fetch.getIsBackground()
+                ? TARGET_BACKGROUND_REPLY_BYTES
+                : Math.clamp(2L * fetch.getPreviousReplyBytes(), TARGET_REPLY_BYTES, MAX_REPLY_BYTES);
     }
 
     public void handleLearn(Replica replica, int site, Learn learn) {
@@ -183,7 +239,16 @@ public final class Learner {
         if (replica.getCommitPosition() < learn.getCommitPosition()) {
             // The mark that began this repair may have been for the first of the missed entries only.
             replicaLog.logMarkIfBehind(replica, learn.getLogEnd());
-            sendFetch(replica, site, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
+            sendFetch(
+                    replica,
+                    site,
+                    Fetch.newBuilder()
+                            .setIsBackground(learn.getIsBackground())
+                            .setPreviousReplyBytes(learn.getSerializedSize()));
+            if (!learn.getIsBackground()) {
+                replica.getActivity().nextFetchNanos =
+                        runtime.getNowNanos() + runtime.intervals().getRetryNanos();
+            }
         } else {
             replica.getActivity().nextFetchNanos = 0;
             retention.reportCatchUp(replica, site);

@@ -1,7 +1,9 @@
 package io.kopra.core.paxos;
 
+import com.google.common.primitives.Ints;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseGrantor;
@@ -40,6 +42,8 @@ public final class Replicator {
 
     /** A group with a longer tail has many entries in each proposal, and gains nothing from a batch. */
     private static final int MAX_BATCHED_TAIL_ENTRIES = 16;
+
+    private record ResendKey(String groupId, Ballot ballot, long firstPosition) {}
 
     /** The state of a leader from its first uncommitted entry until every live voter has the last one. */
     private static final class Replication {
@@ -317,14 +321,41 @@ public final class Replicator {
         }
     }
 
-    /** Sends {@code site} the log from {@code firstPosition}, after whatever was last sent on {@code lane}. */
+    /** Sends {@code site} the log from {@code firstPosition}, after whatever was last sent on {@code lane}. A large one waits for the link. */
     public void resendEntries(Replica replica, int site, long firstPosition, Lane lane) {
+        long byteCount = Accepts.countBytes(replica.copyEntriesFrom(firstPosition));
+        if (Messenger.selectLane(Ints.saturatedCast(byteCount)) == Lane.LIVE) {
+            sendEntries(replica, site, firstPosition, lane);
+            return;
+        }
+        Ballot ballot = resumeReplication(replica).ballot;
+        ReplyQueue queue = messenger.getReplyQueues().liveLarge();
+        ResendKey key = new ResendKey(replica.getGroupId(), ballot, firstPosition);
+        groupMessenger.queueReply(queue, replica, site, key, byteCount, 0, permit -> {
+            boolean isCurrent = localVoter.isLeading(replica)
+                    && Ballots.isSame(ballot, replica.getPromisedBallot())
+                    && firstPosition > replica.getCommitPosition();
+            if (isCurrent) {
+                sendEntries(replica, site, firstPosition, lane);
+            }
+            permit.finishReply(isCurrent ? byteCount : 0);
+        });
+    }
+
+    private void sendEntries(Replica replica, int site, long firstPosition, Lane lane) {
         Replication replication = resumeReplication(replica);
         if (SiteSets.contains(replication.skippedSites, site)) {
             replication.skippedSites = 0;
         }
         Accept accept = createAccept(replica, firstPosition, 0);
         groupMessenger.sendMessage(replica, site, lane == Lane.BULK || replication.lane == Lane.BULK, accept);
+    }
+
+    /** Keeps a busy group's next entries from overtaking the large message that has just closed a voter's gap. */
+    public void keepOnBulkLane(Replica replica) {
+        if (replica.hasTail() && localVoter.isLeading(replica)) {
+            resumeReplication(replica).lane = Lane.BULK;
+        }
     }
 
     /** Makes sure that the tail of a group that this node leads is being replicated. */

@@ -1,12 +1,14 @@
 package io.kopra.core.replica;
 
 import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
+import java.util.function.Consumer;
 
 /** Sends messages about a group to its other voters. */
 public record GroupMessenger(LocalVoter localVoter, Messenger messenger) {
@@ -27,6 +29,36 @@ public record GroupMessenger(LocalVoter localVoter, Messenger messenger) {
             messenger.sendToSites(voters, SiteSets.of(site), lane, message);
         }
         return lane;
+    }
+
+    /**
+     * Has {@code queue} admit a reply to the group's voter at {@code site}, if this node still votes. The replica stays
+     * cached until the permit is passed on. See {@link ReplyQueue.Request} for the parameters.
+     */
+    public void queueReply(
+            ReplyQueue queue,
+            Replica replica,
+            int site,
+            Object key,
+            long maxReplyBytes,
+            int copyCount,
+            Consumer<ReplyQueue.Permit> onAdmitted) {
+        VoterSet voters = localVoter.findVoters(replica);
+        if (voters == null) {
+            return;
+        }
+        replica.addPin();
+        queue.submitRequest(
+                voters.getMemberId(site),
+                new ReplyQueue.Request(
+                        key,
+                        maxReplyBytes,
+                        copyCount,
+                        permit -> {
+                            replica.removePin();
+                            onAdmitted.accept(permit);
+                        },
+                        replica::removePin));
     }
 
     /** Sends a message that no client waits for to the group's voters at {@code sites}, if this node still votes. */

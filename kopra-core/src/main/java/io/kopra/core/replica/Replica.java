@@ -1,6 +1,7 @@
 package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.environment.CacheLines;
@@ -78,6 +79,13 @@ public final class Replica {
     ArrayDeque<ByteString> unwrittenEffects;
 
     long appliedEffectsCount;
+
+    /** The size of the part of the tail that is on the heap. */
+    long tailBytes;
+
+    // Maintained by HeapTails.
+    long countedTailBytes;
+    boolean isTailOwn;
 
     // What the store holds: entries in (storedStart, storedEnd], of which those through storedValidEnd are current.
     long storedStart;
@@ -525,6 +533,7 @@ public final class Replica {
                     .subList((int) (firstPosition - getFirstHeapPosition()), heapEntries.size())
                     .clear();
             lastPosition = firstPosition - 1;
+            recountTail();
             storedValidEnd = Math.min(storedValidEnd, lastPosition);
         }
         for (int index = 0; index < entries.size(); index++) {
@@ -538,7 +547,8 @@ public final class Replica {
      */
     private void learnEntry(Entry entry) {
         if (heapEntries != null && hasTail()) {
-            heapEntries.set((int) (commitPosition + 1 - getFirstHeapPosition()), entry);
+            Entry replaced = heapEntries.set((int) (commitPosition + 1 - getFirstHeapPosition()), entry);
+            tailBytes += measureEntry(entry) - measureEntry(replaced);
             storedValidEnd = Math.min(storedValidEnd, commitPosition);
         } else {
             appendEntry(entry);
@@ -551,11 +561,26 @@ public final class Replica {
         }
         heapEntries.add(entry);
         lastPosition++;
+        tailBytes += measureEntry(entry);
+    }
+
+    private static long measureEntry(Entry entry) {
+        return (long) entry.getEffects().size() + Limits.ROW_OVERHEAD_BYTES;
+    }
+
+    void recountTail() {
+        tailBytes = 0;
+        for (long position = Math.max(commitPosition + 1, getFirstHeapPosition());
+                position <= lastPosition;
+                position++) {
+            tailBytes += measureEntry(getEntry(position));
+        }
     }
 
     private void commitNextEntry(Effector effector) {
         Entry entry = getEntry(commitPosition + 1);
         commitPosition++;
+        tailBytes -= measureEntry(entry);
         setState(entry.getState());
         if (commitPosition == 1 && !Placements.isRowSite(placement, site)) {
             hasRows = false;
@@ -576,6 +601,7 @@ public final class Replica {
         lastPosition = Math.max(lastPosition, skip.getPosition());
         commitPosition = skip.getPosition();
         stablePosition = commitPosition;
+        recountTail();
     }
 
     private void trimEntries(long position) {

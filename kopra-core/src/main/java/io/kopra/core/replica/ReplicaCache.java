@@ -37,6 +37,8 @@ public final class ReplicaCache {
     private final HeaderCache headers;
     private final ReplicaWriter writer;
     private final ReplicaEvictor evictor;
+    private final HeapTails tails;
+    private final TailLoader tailLoader;
     private final RecentRecords recentRecords;
     private final boolean hasUndecidedIndex;
 
@@ -46,8 +48,10 @@ public final class ReplicaCache {
     private final BitSet droppingShards = new BitSet();
 
     private int waitingActionCount;
+    private long waitingPayloadBytes;
 
-    public ReplicaCache(NodeRuntime runtime, Topology topology, BatchWriter batches, RecoveredState recovered) {
+    public ReplicaCache(
+            NodeRuntime runtime, Topology topology, BatchWriter batches, RecoveredState recovered, int incarnation) {
         this.runtime = runtime;
         this.topology = topology;
         this.batches = batches;
@@ -58,7 +62,12 @@ public final class ReplicaCache {
                 HEADERS_PER_CACHED_GROUP * runtime.settings().capacity().maxCachedGroups());
 
         writer = new ReplicaWriter(runtime, batches, headers);
-        evictor = new ReplicaEvictor(runtime, batches, replicas, writer);
+        tails = new HeapTails(
+                topology.getMemberId(),
+                incarnation,
+                runtime.settings().capacity().maxBufferedBytes());
+        tailLoader = new TailLoader(runtime, tails);
+        evictor = new ReplicaEvictor(runtime, batches, replicas, writer, tails);
         for (Replica replica : recovered.dirtyReplicas()) {
             insertReplica(replica);
             writer.addDirtyReplica(replica, replica.dirtySequence);
@@ -140,6 +149,24 @@ public final class ReplicaCache {
         loadingGroups.computeIfAbsent(groupId, this::startLoad).add(action);
     }
 
+    /** Like {@link #withReplica}, for an action that keeps a message or a call. Returns false if too many bytes already wait. */
+    public boolean tryWithReplica(String groupId, long payloadBytes, Consumer<Replica> action) {
+        if (payloadBytes >= HeapTails.LARGE_TAIL_BYTES
+                && waitingPayloadBytes >= runtime.settings().capacity().getTransferBytes()) {
+            return false;
+        }
+        waitingPayloadBytes += payloadBytes;
+        withReplica(groupId, replica -> {
+            waitingPayloadBytes -= payloadBytes;
+            action.accept(replica);
+        });
+        return true;
+    }
+
+    public HeapTails getTails() {
+        return tails;
+    }
+
     private List<Consumer<Replica>> startLoad(String groupId) {
         List<Consumer<Replica>> actions = new ArrayList<>(2);
         loadReplica(groupId, actions);
@@ -154,15 +181,23 @@ public final class ReplicaCache {
             return;
         }
         runtime.events().countEvent(EventCounts.Event.LOADED_REPLICAS);
-        runtime.queryStore(snapshot -> ReplicaCodec.loadReplica(snapshot, groupId, shard, site), replica -> {
-            loadingGroups.remove(groupId);
-            waitingActionCount -= actions.size();
-            if (replica.lastSequence > 0) {
-                writer.cacheHeader(replica);
+        runtime.queryStore(snapshot -> ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, site), replica -> {
+            if (replica.hasTail()) {
+                tailLoader.loadTail(replica, () -> finishLoad(replica, actions));
+            } else {
+                finishLoad(replica, actions);
             }
-            insertReplica(replica);
-            actions.forEach(action -> action.accept(replica));
         });
+    }
+
+    private void finishLoad(Replica replica, List<Consumer<Replica>> actions) {
+        loadingGroups.remove(replica.getGroupId());
+        waitingActionCount -= actions.size();
+        if (replica.lastSequence > 0) {
+            writer.cacheHeader(replica);
+        }
+        insertReplica(replica);
+        actions.forEach(action -> action.accept(replica));
     }
 
     /** Forgets those of {@code shards} in which no group is in use, and returns them. The open batch must delete them. */
@@ -180,7 +215,7 @@ public final class ReplicaCache {
         for (Replica replica : candidates) {
             if (idleShards.get(replica.getShard())) {
                 writer.discardReplica(replica);
-                replicas.removeReplica(replica);
+                evictor.removeReplica(replica);
             }
         }
 
@@ -203,6 +238,7 @@ public final class ReplicaCache {
 
     private void registerReplica(Replica replica) {
         replicas.addReplica(replica);
+        tails.updateReplica(replica);
         replica.isCold = replica.lastSequence <= batches.getAgedSequence();
     }
 
@@ -217,6 +253,7 @@ public final class ReplicaCache {
 
     /** Notes that the open batch holds a record of the replica. */
     void markDirty(Replica replica) {
+        tails.updateReplica(replica);
         if (replica.lastSequence != batches.getOpenSequence() || replica.dirtySequence == 0) {
             recentRecords.addRecord(replica, batches.getOpenSequence());
         }

@@ -15,14 +15,7 @@ import java.util.List;
 public final class ReplicaCodec {
     private ReplicaCodec() {}
 
-    /** Reads a replica with its tail. A group that the store lacks is at position 0. Blocks. */
-    public static Replica loadReplica(StoreSnapshot snapshot, String groupId, int shard, int site) {
-        Replica replica = loadWithoutTail(snapshot, groupId, shard, site);
-        loadTail(snapshot, replica);
-        return replica;
-    }
-
-    /** Like {@link #loadReplica}, but leaves the entries of the tail in the store. */
+    /** Reads a replica, and leaves the entries of its tail in the store. A group that the store lacks is at position 0. Blocks. */
     static Replica loadWithoutTail(StoreSnapshot snapshot, String groupId, int shard, int site) {
         ByteString encodedHeader = snapshot.getValue(Table.HEADERS, StoreKeys.createGroupKey(shard, groupId));
         return encodedHeader == null
@@ -43,6 +36,7 @@ public final class ReplicaCodec {
                 Long.MAX_VALUE);
         entries.addAll(replica.copyEntriesFrom(replica.getFirstHeapPosition()));
         replica.heapEntries = entries;
+        replica.recountTail();
         replica.finishChange();
     }
 

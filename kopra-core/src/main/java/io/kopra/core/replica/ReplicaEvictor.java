@@ -17,6 +17,8 @@ final class ReplicaEvictor {
     private final BatchWriter batches;
     private final ReplicaTable replicas;
     private final ReplicaWriter writer;
+    private final HeapTails tails;
+    private long nextTailEvictionNanos;
 
     /** Every cached replica that is not being evicted, in second-chance order. */
     private final TicketQueue<Replica> evictionQueue = new TicketQueue<>();
@@ -27,7 +29,9 @@ final class ReplicaEvictor {
     /** The replicas that were decoded from the header cache in this iteration, and are not queued for eviction yet. */
     private final List<Replica> decodedReplicas = new ArrayList<>();
 
-    ReplicaEvictor(NodeRuntime runtime, BatchWriter batches, ReplicaTable replicas, ReplicaWriter writer) {
+    ReplicaEvictor(
+            NodeRuntime runtime, BatchWriter batches, ReplicaTable replicas, ReplicaWriter writer, HeapTails tails) {
+        this.tails = tails;
         this.runtime = runtime;
         this.batches = batches;
         this.replicas = replicas;
@@ -52,7 +56,7 @@ final class ReplicaEvictor {
     void sweepDecodedReplicas(long nowNanos) {
         for (Replica replica : decodedReplicas) {
             if (isEvictable(replica) && replica.activity == null) {
-                replicas.removeReplica(replica);
+                removeReplica(replica);
             } else {
                 queueForEviction(replica, nowNanos);
             }
@@ -98,6 +102,9 @@ final class ReplicaEvictor {
     void evictReplicas(boolean canWriteBack) {
         List<Replica> dirtyReplicas = new ArrayList<>();
         removeIdleReplicas(canWriteBack, dirtyReplicas);
+        if (tails.needsEviction() && runtime.getNowNanos() >= nextTailEvictionNanos) {
+            removeIdleTails(canWriteBack, dirtyReplicas);
+        }
         writer.prefetchHeaders(dirtyReplicas);
         Replica.prefetchReplicas(dirtyReplicas);
         dirtyReplicas.forEach(this::startEviction);
@@ -115,15 +122,14 @@ final class ReplicaEvictor {
                 return;
             }
             // A replica whose entries are about to be stable would only write them to the store and delete them again.
-            boolean isSettling =
-                    !isFull && replica.activity != null && replica.activity.checkTicket != TicketQueue.NO_TICKET;
+            boolean isSettling = !isFull && hasScheduledCheck(replica);
             if (replica.isReferenced || replica.isPinned() || replica.isChanged || isSettling) {
                 replica.isReferenced = false;
                 evictionQueue.removeFirst();
                 queueForEviction(replica, nowNanos);
             } else if (isStored(replica)) {
                 evictionQueue.removeFirst();
-                replicas.removeReplica(replica);
+                removeReplica(replica);
             } else if (canWriteBack) {
                 evictionQueue.removeFirst();
                 dirtyReplicas.add(replica);
@@ -134,6 +140,34 @@ final class ReplicaEvictor {
         }
     }
 
+    /** Like {@link #removeIdleReplicas}, for those with large tails. One that is not due for its check is about to commit. */
+    private void removeIdleTails(boolean canWriteBack, List<Replica> dirtyReplicas) {
+        nextTailEvictionNanos = runtime.getNowNanos() + runtime.intervals().getLingerNanos();
+        for (Replica replica : tails.listLargeTails()) {
+            if (replica.isReferenced || replica.isPinned() || replica.isChanged || hasScheduledCheck(replica)) {
+                replica.isReferenced = false;
+            } else if (!isStored(replica) && !canWriteBack) {
+                nextTailEvictionNanos = 0;
+                batches.startLinger();
+            } else if (evictionQueue.removeElement(replica.evictionTicket)) {
+                if (isStored(replica)) {
+                    removeReplica(replica);
+                } else {
+                    dirtyReplicas.add(replica);
+                }
+            }
+        }
+    }
+
+    private static boolean hasScheduledCheck(Replica replica) {
+        return replica.activity != null && replica.activity.checkTicket != TicketQueue.NO_TICKET;
+    }
+
+    void removeReplica(Replica replica) {
+        replicas.removeReplica(replica);
+        tails.removeReplica(replica);
+    }
+
     /** Writes back a replica that has left the eviction queue, and evicts it once the store has it. */
     private void startEviction(Replica replica) {
         writer.writeBack(replica);
@@ -142,7 +176,7 @@ final class ReplicaEvictor {
 
     private void finishEviction(Replica replica) {
         if (isEvictable(replica)) {
-            replicas.removeReplica(replica);
+            removeReplica(replica);
         } else {
             queueForEviction(replica, runtime.getNowNanos());
         }

@@ -1,6 +1,7 @@
 package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
@@ -22,6 +23,23 @@ public final class ReplicaImage {
         heapEntries = replica.copyEntriesFrom(firstHeapPosition);
         storedEntries = replica.storedEntries;
         overlay = new RowOverlay(replica.copyUnwrittenEffects());
+    }
+
+    /** Reads the image of a group that is not cached, and none of its entries. Blocks. */
+    public static ReplicaImage loadImage(StoreSnapshot snapshot, String groupId, int shard, int site) {
+        return new ReplicaImage(ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, site));
+    }
+
+    /** Returns whether the entries in a range of positions may together be larger than {@link Limits#MAX_VALUE_BYTES}. */
+    public boolean mayBeLarge(long firstPosition, long lastPosition) {
+        if (firstPosition < firstHeapPosition) {
+            return firstPosition < lastPosition || storedEntries.mayHaveLargeEntry(firstPosition, lastPosition);
+        }
+        long byteCount = 0;
+        for (long position = firstPosition; position <= lastPosition; position++) {
+            byteCount += heapEntries.get((int) (position - firstHeapPosition)).getSerializedSize();
+        }
+        return byteCount > Limits.MAX_VALUE_BYTES;
     }
 
     public GroupHeader getHeader() {

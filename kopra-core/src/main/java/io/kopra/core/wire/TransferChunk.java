@@ -1,5 +1,6 @@
 package io.kopra.core.wire;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.CopiedRecords;
@@ -14,9 +15,11 @@ import java.util.zip.CRC32C;
  * @param sizeBytes the size of the records before compression
  */
 public record TransferChunk(ByteString frame, List<GroupRecord> records, int sizeBytes) {
+    private static final int MAX_HEADER_BYTES = 18;
+
     public static ByteString encodeFrame(List<GroupRecord> records) {
-        return Compression.compressBytes(
-                CopiedRecords.newBuilder().addAllRecords(records).build().toByteString());
+        return Compression.compressBytes(SharingOutput.encodeMessage(
+                CopiedRecords.newBuilder().addAllRecords(records).build()));
     }
 
     /** The caller must know that {@code frame} is intact. */
@@ -26,6 +29,12 @@ public record TransferChunk(ByteString frame, List<GroupRecord> records, int siz
                 frame,
                 StoredMessages.parseMessage(CopiedRecords.parser(), encoded).getRecordsList(),
                 encoded.size());
+    }
+
+    /** Returns the size of the records in an intact {@code frame}, without decoding them. */
+    public static long measureRecords(ByteString frame) {
+        return Zstd.getFrameContentSize(
+                frame.substring(0, Math.min(frame.size(), MAX_HEADER_BYTES)).toByteArray());
     }
 
     public static int computeChecksum(ByteString frame) {

@@ -25,6 +25,7 @@ import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.HeapTails;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -105,6 +106,11 @@ public final class WritePipeline {
 
     /** Queues a write for a group that this node should lead, and starts an election if it does not. */
     public void submitWrite(Replica replica, PendingCall call) {
+        if (replicas.getTails().isFull(isLargeWrite(replica, call))) {
+            runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+            call.refuseForNodeOverload("The voters cannot keep up with the bytes of this leader's writes");
+            return;
+        }
         WriteQueue queue = queues.findState(replica);
         if (queue == null) {
             if (replicator.getWriteWindow().isFull(queues.getGroupCount())) {
@@ -129,6 +135,12 @@ public final class WritePipeline {
         }
         elections.startElection(replica, true);
         advanceWrites(replica);
+    }
+
+    /** A write that needs an election also makes the group's tail one of this node's own. */
+    private boolean isLargeWrite(Replica replica, PendingCall call) {
+        return call.getCall().getSerializedSize() >= HeapTails.LARGE_TAIL_BYTES
+                || (HeapTails.hasLargeTail(replica) && !localVoter.isLeading(replica));
     }
 
     /** Returns the sampler of the commits that are refused as stale. */
@@ -189,7 +201,9 @@ public final class WritePipeline {
             return;
         }
         long maxBytes = MAX_TAIL_BYTES - replicator.getTailBytes(replica);
-        if (maxBytes <= 0) {
+        PendingCall firstCall = queue.waitingCalls.element();
+        if (maxBytes <= 0
+                || replicas.getTails().isFull(isLargeWrite(replica, firstCall) || queue.needsLargePermit(firstCall))) {
             return;
         }
         JobQueue.Permit permit = queue.grantedPermit == null
@@ -434,6 +448,8 @@ public final class WritePipeline {
         largeWrites.updateWriteRate();
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
         queues.visitStates((replica, queue) -> {
+            // A call that has timed out no longer counts against the admitted bytes.
+            queue.waitingCalls.removeIf(PendingCall::isDone);
             EvaluationJob job = queue.job;
             if (job != null && !job.isFinished && queue.ballot != null && isLeadingIn(replica, queue.ballot)) {
                 abandonIfOverdue(replica, queue, job);

@@ -148,7 +148,8 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
         assertThat(ReplicaCodec.createHeader(replica, replica.lastSequence).getSerializedSize())
                 .isLessThan(160);
 
-        replica = ReplicaCodec.loadReplica(this, "group", 0, 0);
+        replica = ReplicaCodec.loadWithoutTail(this, "group", 0, 0);
+        ReplicaCodec.loadTail(this, replica);
         List<Entry> entries = replica.getStoredEntries()
                 .loadEntries(
                         this,

@@ -6,6 +6,7 @@ import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
 import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.Credential;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -39,6 +40,9 @@ final class PeerLink {
     private final Queue<Frame> queuedFrames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
+    /** The size of the bulk frames that have left the queue, and wait for the socket. */
+    private final AtomicLong writingBytes = new AtomicLong();
+
     private @Nullable PeerConnection dialedConnection;
     private @Nullable PeerConnection acceptedConnection;
 
@@ -69,6 +73,11 @@ final class PeerLink {
             queuedBytes.addAndGet(frame.getSerializedSize());
             queuedFrames.add(frame);
         }
+    }
+
+    /** Any thread may call this. */
+    long countQueuedBytes() {
+        return queuedBytes.get() + writingBytes.get();
     }
 
     /** Sends the queued frames, or starts to. Any thread may call this. */
@@ -127,7 +136,12 @@ final class PeerLink {
             return;
         }
         for (Frame frame; connection.getChannel().isWritable() && (frame = pollFrame()) != null; ) {
-            var _ = connection.writeFrame(FrameType.DATA, frame);
+            int frameBytes = lane == Lane.BULK ? frame.getSerializedSize() : 0;
+            writingBytes.addAndGet(frameBytes);
+            ChannelFuture write = connection.writeFrame(FrameType.DATA, frame);
+            if (frameBytes > 0) {
+                write.addListener(_ -> writingBytes.addAndGet(-frameBytes));
+            }
             counters.sentFrames.increment();
             counters.sentBytes.add(frame.getSerializedSize());
         }

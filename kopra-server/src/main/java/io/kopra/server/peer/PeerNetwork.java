@@ -62,6 +62,12 @@ public final class PeerNetwork implements Network {
         unflushedLinks.add(link);
     }
 
+    @Override
+    public long countQueuedBytes(String address, Lane lane) {
+        PeerLink link = links.get(new LinkId(address, lane));
+        return link == null ? 0 : link.countQueuedBytes();
+    }
+
     /**
      * Takes over {@code channel}, whose caller has sent {@code hello}. Called on the channel's thread.
      *

@@ -1,8 +1,11 @@
 package io.kopra.core.membership.copy;
 
 import io.kopra.core.proto.CopyChunk;
+import io.kopra.core.proto.CopyProgress;
 import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.TransferChunk;
 import java.util.HashMap;
@@ -13,21 +16,33 @@ import java.util.Map;
 final class ChunkReceiver {
     private static final int MAX_ATTEMPTS = 4;
 
+    /**
+     * Shared by the streams of a node.
+     *
+     * @param received covers compressed chunks until they are decoded. A chunk that arrives when it is exhausted is dropped.
+     * @param decoded covers their records until the store has them
+     */
+    record Budgets(ByteBudget received, ByteBudget decoded) {}
+
+    private record ReceivedChunk(CopyChunk chunk, ByteBudget.Reservation reservation) {}
+
     interface Listener {
         void sendRequest(PullGroups.Builder request);
 
         void applyChunk(TransferChunk chunk);
 
-        /** Runs {@code action} when the stream may go on after {@code chunk}. */
-        void awaitBandwidth(TransferChunk chunk, Runnable action);
+        /** Runs {@code action} when the stream may go on after a chunk of {@code byteCount} bytes. */
+        void awaitBandwidth(int byteCount, Runnable action);
 
         void finishStream();
     }
 
     private final NodeRuntime runtime;
+    private final BatchWriter batches;
+    private final Budgets budgets;
     private final List<PulledGroup> groups;
     private final Listener listener;
-    private final Map<Integer, CopyChunk> chunksByIndex = new HashMap<>();
+    private final Map<Integer, ReceivedChunk> chunksByIndex = new HashMap<>();
 
     /** A repeated request may open another stream, from another moment. All applied chunks are from one. */
     private long streamId;
@@ -38,66 +53,110 @@ final class ChunkReceiver {
     private boolean isApplying;
     private boolean isClosed;
 
-    ChunkReceiver(NodeRuntime runtime, List<PulledGroup> groups, Listener listener) {
+    ChunkReceiver(
+            NodeRuntime runtime, BatchWriter batches, Budgets budgets, List<PulledGroup> groups, Listener listener) {
         this.runtime = runtime;
+        this.batches = batches;
+        this.budgets = budgets;
         this.groups = groups;
         this.listener = listener;
     }
 
     void requestChunks() {
+        sendRequest(PullGroups.newBuilder());
+    }
+
+    private void sendRequest(PullGroups.Builder request) {
         sentNanos = runtime.getNowNanos();
-        listener.sendRequest(PullGroups.newBuilder()
-                .addAllGroups(nextIndex == 0 ? groups : List.of())
+        listener.sendRequest(request.addAllGroups(nextIndex == 0 ? groups : List.of())
                 .setStreamId(streamId)
-                .setChunkIndex(nextIndex)
-                .setIsRetry(attemptCount > 0));
+                .setChunkIndex(nextIndex));
     }
 
     /** The listener gets no further call. */
     void closeReceiver() {
         isClosed = true;
+        discardChunks();
+    }
+
+    private void discardChunks() {
+        chunksByIndex.values().forEach(received -> received.reservation().releaseBytes());
+        chunksByIndex.clear();
     }
 
     void handleChunk(CopyChunk chunk) {
-        if ((streamId == 0 || streamId == chunk.getStreamId())
-                && chunk.getChunkIndex() >= nextIndex
-                && chunk.getChecksum() == TransferChunk.computeChecksum(chunk.getRecords())) {
-            streamId = chunk.getStreamId();
-            chunksByIndex.put(chunk.getChunkIndex(), chunk);
-            decodeNextChunk();
+        if ((streamId != 0 && streamId != chunk.getStreamId())
+                || chunk.getChunkIndex() < nextIndex
+                || chunksByIndex.containsKey(chunk.getChunkIndex())
+                || chunk.getChecksum() != TransferChunk.computeChecksum(chunk.getRecords())) {
+            return;
         }
+        if (budgets.received().isExhausted()) {
+            // Later chunks must not keep the memory that the one before them needs.
+            if (chunk.getChunkIndex() == nextIndex) {
+                discardChunks();
+            }
+            return;
+        }
+        streamId = chunk.getStreamId();
+        chunksByIndex.put(
+                chunk.getChunkIndex(),
+                new ReceivedChunk(chunk, budgets.received().chargeBytes(chunk.getSerializedSize())));
+        decodeNextChunk();
+    }
+
+    /** Asks for the chunks that are lost, or returns false if the source has closed the stream. */
+    boolean tryHandleProgress(CopyProgress progress) {
+        if (progress.getStreamId() == 0) {
+            return isApplying;
+        }
+        attemptCount = 0;
+        if (!isApplying && nextIndex < progress.getSentChunkCount()) {
+            sendRequest(PullGroups.newBuilder().setIsRetry(true));
+        }
+        return true;
     }
 
     private void decodeNextChunk() {
-        CopyChunk chunk = isApplying ? null : chunksByIndex.remove(nextIndex);
-        if (chunk == null) {
+        ReceivedChunk received = isApplying ? null : chunksByIndex.remove(nextIndex);
+        if (received == null) {
             return;
         }
         isApplying = true;
         nextIndex++;
         attemptCount = 0;
-        runtime.environment().workers().submitJob(() -> TransferChunk.decodeFrame(chunk.getRecords()), decoded -> {
-            if (!isClosed) {
-                listener.applyChunk(decoded);
-                listener.awaitBandwidth(decoded, () -> finishChunk(chunk.getIsLast()));
-            }
-        });
+        CopyChunk chunk = received.chunk();
+        budgets.decoded()
+                .reserveBytes(
+                        TransferChunk.measureRecords(chunk.getRecords()),
+                        reservation -> runtime.environment()
+                                .workers()
+                                .submitJob(() -> TransferChunk.decodeFrame(chunk.getRecords()), decoded -> {
+                                    received.reservation().releaseBytes();
+                                    batches.runAfterWrite(reservation::releaseBytes);
+                                    if (!isClosed) {
+                                        boolean isLast = chunk.getIsLast();
+                                        listener.applyChunk(decoded);
+                                        listener.awaitBandwidth(decoded.sizeBytes(), () -> finishChunk(isLast));
+                                    }
+                                }));
     }
 
+    /** The request acknowledges the chunk. After the last one, that closes the stream. */
     private void finishChunk(boolean isLast) {
         if (isClosed) {
             return;
         }
+        requestChunks();
         if (isLast) {
             listener.finishStream();
         } else {
             isApplying = false;
-            requestChunks();
             decodeNextChunk();
         }
     }
 
-    /** Repeats an overdue request, or returns false if the stream should be given up instead. */
+    /** Asks for the progress of an overdue stream, or returns false if the source has not answered that several times. */
     boolean tryRepeatRequest(boolean isSourceReachable) {
         if (isApplying
                 || runtime.getNowNanos() - sentNanos
@@ -109,9 +168,9 @@ final class ChunkReceiver {
         }
         if (nextIndex == 0) {
             streamId = 0;
-            chunksByIndex.clear();
+            discardChunks();
         }
-        requestChunks();
+        sendRequest(PullGroups.newBuilder().setRequestsProgress(true));
         return true;
     }
 }

@@ -1,8 +1,10 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
+import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
@@ -10,6 +12,7 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.CopyChunk;
+import io.kopra.core.proto.CopyProgress;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.GroupHeader;
@@ -31,9 +34,11 @@ import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.RequestIds;
+import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
@@ -48,7 +53,15 @@ public final class CopySource {
     private static final int MAX_STREAMS = 2048;
     private static final int STREAM_TIMEOUT_LEASES = 10;
 
+    /** A large read may find only small entries, and no other read runs beside it. */
+    private static final int LARGE_READ_BYTES = 1 << 20;
+
     private record StreamKey(int memberId, int shard) {}
+
+    private record ChunkKey(long streamId, int chunkIndex) {}
+
+    /** {@code permit} holds the chunk's size before compression, which is what the receiver needs for it. */
+    private record SentChunk(CopyChunk chunk, ReplyQueue.Permit permit) {}
 
     private static final class OpenStream {
         final long requestId;
@@ -56,11 +69,16 @@ public final class CopySource {
         final CopyStream records;
 
         /** Sent again if the receiver repeats its request. */
-        final ArrayDeque<CopyChunk> unacknowledgedChunks = new ArrayDeque<>();
+        final ArrayDeque<SentChunk> unacknowledgedChunks = new ArrayDeque<>();
 
         int nextIndex;
         int windowEndIndex;
+        /** A read waits for its permit, or runs. */
         boolean isReading;
+
+        boolean isOnWorker;
+        boolean hasSentLastChunk;
+        boolean isClosed;
 
         long lastRequestNanos;
 
@@ -78,6 +96,7 @@ public final class CopySource {
     private final ReplicaLog replicaLog;
     private final ShardTerms terms;
     private final MembershipSender sender;
+    private final ReplyQueue replies;
     private final long maxLeaseNanos;
     private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
     private final HeaderCheckpoints checkpoints;
@@ -91,6 +110,7 @@ public final class CopySource {
             ReplicaLog replicaLog,
             ShardTerms terms,
             MembershipSender sender,
+            ReplyQueue replies,
             long maxLeaseNanos,
             Supplier<ResyncSummary.Builder> summaryFactory) {
         this.runtime = runtime;
@@ -100,6 +120,7 @@ public final class CopySource {
         this.replicaLog = replicaLog;
         this.terms = terms;
         this.sender = sender;
+        this.replies = replies;
         this.maxLeaseNanos = maxLeaseNanos;
         checkpoints = new HeaderCheckpoints(topology, replicas);
         summaries = new ResyncSummaries(runtime, topology, terms, sender, checkpoints, summaryFactory);
@@ -195,9 +216,8 @@ public final class CopySource {
     private void pullGroups(StreamKey key, CopyRequest request) {
         PullGroups pull = request.getPullGroups();
         OpenStream stream = streams.get(key);
-        if (stream != null && RequestIds.supersedesId(request.getRequestId(), stream.requestId) && !stream.isReading) {
-            streams.remove(key);
-            stream.records.close();
+        if (stream != null && RequestIds.supersedesId(request.getRequestId(), stream.requestId)) {
+            closeStream(key, stream);
             stream = null;
         }
         if (stream == null && pull.getChunkIndex() == 0 && streams.size() < MAX_STREAMS) {
@@ -208,16 +228,57 @@ public final class CopySource {
         if (stream == null
                 || stream.requestId != request.getRequestId()
                 || (pull.getChunkIndex() > 0 && pull.getStreamId() != stream.streamId)) {
+            if (pull.getRequestsProgress()) {
+                sendReply(key.memberId(), createReply(request).setProgress(CopyProgress.getDefaultInstance()));
+            }
             return;
         }
         stream.lastRequestNanos = runtime.getNowNanos();
-        stream.unacknowledgedChunks.removeIf(chunk -> chunk.getChunkIndex() < pull.getChunkIndex());
+        releaseChunks(stream, pull.getChunkIndex());
+        if (stream.hasSentLastChunk && stream.unacknowledgedChunks.isEmpty()) {
+            closeStream(key, stream);
+            return;
+        }
         if (pull.getIsRetry()) {
             stream.unacknowledgedChunks.forEach(
-                    chunk -> sendReply(key.memberId(), createReply(request).setChunk(chunk)));
+                    sent -> sendReply(key.memberId(), createReply(request).setChunk(sent.chunk())));
+        }
+        if (pull.getRequestsProgress()) {
+            sendProgress(key.memberId(), stream, request);
         }
         stream.windowEndIndex = Math.max(stream.windowEndIndex, pull.getChunkIndex() + pull.getWindow());
         readChunk(key, stream, request);
+    }
+
+    /** The live lane shows at once that the stream is open. The bulk lane shows, after its queue, which chunks are lost. */
+    private void sendProgress(int memberId, OpenStream stream, CopyRequest request) {
+        CopyProgress progress =
+                CopyProgress.newBuilder().setStreamId(stream.streamId).build();
+        sender.sendMessage(
+                memberId,
+                Lane.LIVE,
+                MembershipMessage.newBuilder().setCopyReply(createReply(request).setProgress(progress)));
+        if (!stream.unacknowledgedChunks.isEmpty()) {
+            sendReply(
+                    memberId,
+                    createReply(request).setProgress(progress.toBuilder().setSentChunkCount(stream.nextIndex)));
+        }
+    }
+
+    private static void releaseChunks(OpenStream stream, int endIndex) {
+        while (!stream.unacknowledgedChunks.isEmpty()
+                && stream.unacknowledgedChunks.element().chunk().getChunkIndex() < endIndex) {
+            stream.unacknowledgedChunks.remove().permit().retainBytes(0);
+        }
+    }
+
+    private void closeStream(StreamKey key, OpenStream stream) {
+        streams.remove(key);
+        stream.isClosed = true;
+        if (!stream.isOnWorker && !stream.hasSentLastChunk) {
+            stream.records.close();
+        }
+        releaseChunks(stream, Integer.MAX_VALUE);
     }
 
     /** A group that is not cached has its latest state in the store, so the stream reads it without caching it. */
@@ -235,45 +296,80 @@ public final class CopySource {
                 snapshot,
                 pull.getGroupsList(),
                 groupId -> Objects.requireNonNullElseGet(
-                        cachedImages.remove(groupId),
-                        () -> new ReplicaImage(ReplicaCodec.loadReplica(snapshot, groupId, shard, site))));
+                        cachedImages.remove(groupId), () -> ReplicaImage.loadImage(snapshot, groupId, shard, site)));
     }
 
     private void readChunk(StreamKey key, OpenStream stream, CopyRequest request) {
-        if (stream.isReading || stream.nextIndex >= stream.windowEndIndex) {
+        if (stream.isReading
+                || stream.isClosed
+                || stream.hasSentLastChunk
+                || stream.nextIndex >= stream.windowEndIndex) {
             return;
         }
         stream.isReading = true;
-        runtime.environment()
-                .workers()
-                .submitJob(
-                        () -> stream.records.readChunk(request.getPullGroups().getMaxBytes()), records -> {
-                            CopyChunk chunk = records.setStreamId(stream.streamId)
-                                    .setChunkIndex(stream.nextIndex++)
-                                    .build();
-                            stream.isReading = false;
-                            stream.unacknowledgedChunks.add(chunk);
-                            sendReply(key.memberId(), createReply(request).setChunk(chunk));
-                            if (chunk.getIsLast()) {
-                                streams.remove(key);
-                                stream.records.close();
-                            } else {
-                                readChunk(key, stream, request);
+        boolean isLargeRead = stream.records.needsLargeRead();
+        int maxBytes = isLargeRead
+                ? LARGE_READ_BYTES
+                : Math.min(request.getPullGroups().getMaxBytes(), ShardCopier.MAX_CHUNK_BYTES);
+        replies.submitRequest(
+                key.memberId(),
+                new ReplyQueue.Request(
+                        new ChunkKey(stream.streamId, stream.nextIndex),
+                        maxBytes + (isLargeRead ? ReplyQueue.LARGE_ITEM_BYTES : Limits.MAX_VALUE_BYTES),
+                        ReplyQueue.COMPRESSION_COPY_COUNT,
+                        permit -> {
+                            if (stream.isClosed) {
+                                permit.retainBytes(0);
+                                return;
                             }
-                        });
+                            stream.isOnWorker = true;
+                            runtime.environment()
+                                    .workers()
+                                    .submitJob(
+                                            () -> stream.records.readChunk(maxBytes, isLargeRead),
+                                            records -> finishRead(key, stream, request, permit, records.orElse(null)));
+                        },
+                        () -> runtime.timers().scheduleAfter(runtime.intervals().getLingerNanos(), () -> {
+                            stream.isReading = false;
+                            readChunk(key, stream, request);
+                        })));
+    }
+
+    private void finishRead(
+            StreamKey key,
+            OpenStream stream,
+            CopyRequest request,
+            ReplyQueue.Permit permit,
+            CopyChunk.@Nullable Builder records) {
+        stream.isOnWorker = false;
+        stream.isReading = false;
+        if (records == null || stream.isClosed) {
+            permit.retainBytes(0);
+        } else {
+            CopyChunk chunk = records.setStreamId(stream.streamId)
+                    .setChunkIndex(stream.nextIndex++)
+                    .build();
+            stream.hasSentLastChunk = chunk.getIsLast();
+            stream.unacknowledgedChunks.add(new SentChunk(chunk, permit));
+            sendReply(key.memberId(), createReply(request).setChunk(chunk));
+            permit.retainBytes(TransferChunk.measureRecords(chunk.getRecords()));
+        }
+        if (stream.isClosed || stream.hasSentLastChunk) {
+            stream.records.close();
+        }
+        readChunk(key, stream, request);
     }
 
     /** Closes the streams whose receiver has stopped asking. Called once per tick. */
     public void expireStreams() {
         long cutoffNanos = runtime.getNowNanos()
                 - STREAM_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
-        streams.values().removeIf(stream -> {
-            boolean isExpired = !stream.isReading && stream.lastRequestNanos < cutoffNanos;
-            if (isExpired) {
-                stream.records.close();
+        for (StreamKey key : List.copyOf(streams.keySet())) {
+            OpenStream stream = Objects.requireNonNull(streams.get(key));
+            if (stream.lastRequestNanos < cutoffNanos) {
+                closeStream(key, stream);
             }
-            return isExpired;
-        });
+        }
     }
 
     private static CopyReply.Builder createReply(CopyRequest request) {

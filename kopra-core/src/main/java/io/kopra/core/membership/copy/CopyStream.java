@@ -17,6 +17,7 @@ import io.kopra.core.replica.ReplicaImage;
 import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class CopyStream implements AutoCloseable {
     private final List<PulledGroup> groups;
     private final Function<String, ReplicaImage> imageLoader;
     private int groupIndex;
+    private boolean needsLargeRead;
     private @Nullable GroupCursor cursor;
 
     /** {@code imageLoader} returns a group's image as of {@code snapshot}, and may block. */
@@ -38,15 +40,29 @@ final class CopyStream implements AutoCloseable {
         this.imageLoader = imageLoader;
     }
 
-    /** Returns the next records, through the one that reaches {@code maxBytes}. */
-    CopyChunk.Builder readChunk(int maxBytes) {
+    /** Returns whether the last read has stopped before an entry or a tail that may be larger than a row. */
+    boolean needsLargeRead() {
+        return needsLargeRead;
+    }
+
+    /**
+     * Returns the next records, through the one that reaches {@code maxBytes}, or nothing if the first needs a large read.
+     *
+     * @param isLargeRead the caller has reserved memory for the largest entry or tail
+     */
+    Optional<CopyChunk.Builder> readChunk(int maxBytes, boolean isLargeRead) {
         List<GroupRecord> records = new ArrayList<>();
+        needsLargeRead = false;
         for (int byteCount = 0; byteCount < maxBytes && groupIndex < groups.size(); ) {
             PulledGroup group = groups.get(groupIndex);
             if (cursor == null) {
                 cursor = new GroupCursor(group, imageLoader.apply(group.getGroupId()));
             }
-            GroupRecord record = cursor.readRecord(maxBytes - byteCount)
+            if (!isLargeRead && cursor.isBeforeLargeItem()) {
+                needsLargeRead = true;
+                break;
+            }
+            GroupRecord record = cursor.readRecord(maxBytes - byteCount, isLargeRead)
                     .setGroupId(group.getGroupId())
                     .build();
             records.add(record);
@@ -56,11 +72,14 @@ final class CopyStream implements AutoCloseable {
                 groupIndex++;
             }
         }
+        if (records.isEmpty() && needsLargeRead) {
+            return Optional.empty();
+        }
         ByteString encoded = TransferChunk.encodeFrame(records);
-        return CopyChunk.newBuilder()
+        return Optional.of(CopyChunk.newBuilder()
                 .setRecords(encoded)
                 .setChecksum(TransferChunk.computeChecksum(encoded))
-                .setIsLast(groupIndex == groups.size());
+                .setIsLast(groupIndex == groups.size()));
     }
 
     @Override
@@ -92,7 +111,14 @@ final class CopyStream implements AutoCloseable {
             }
         }
 
-        GroupRecord.Builder readRecord(int maxBytes) {
+        boolean isBeforeLargeItem() {
+            if (commitPosition < header.getCommitPosition()) {
+                return image.mayBeLarge(commitPosition + 1, commitPosition + 1);
+            }
+            return nextRowKey == null && image.mayBeLarge(commitPosition + 1, header.getLastPosition());
+        }
+
+        GroupRecord.Builder readRecord(int maxBytes, boolean isLargeRead) {
             GroupRecord.Builder record = GroupRecord.newBuilder();
             if (!isStarted) {
                 isStarted = true;
@@ -105,18 +131,25 @@ final class CopyStream implements AutoCloseable {
                 }
             }
             if (commitPosition < header.getCommitPosition()) {
-                addCommittedEntries(record, maxBytes);
+                addCommittedEntries(record, maxBytes, isLargeRead);
                 return record;
             }
             if (nextRowKey != null && !addRows(record, nextRowKey, maxBytes)) {
+                return record;
+            }
+            nextRowKey = null;
+            if (record.getSnapshotEffectsCount() > 0 && isBeforeLargeItem()) {
                 return record;
             }
             isFinished = true;
             return addTail(record);
         }
 
-        private void addCommittedEntries(GroupRecord.Builder record, int maxBytes) {
-            for (int byteCount = 0; byteCount < maxBytes && commitPosition < header.getCommitPosition(); ) {
+        private void addCommittedEntries(GroupRecord.Builder record, int maxBytes, boolean isLargeRead) {
+            for (int byteCount = 0;
+                    byteCount < maxBytes
+                            && commitPosition < header.getCommitPosition()
+                            && (isLargeRead || !isBeforeLargeItem()); ) {
                 Entry entry = image.readEntry(snapshot, ++commitPosition);
                 record.addLearnedEntries(entry);
                 byteCount += entry.getSerializedSize();

@@ -21,6 +21,7 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
@@ -43,7 +44,7 @@ public final class ShardCopier {
 
     private static final int MAX_PAGE_GROUPS = 512;
     private static final int MIN_CHUNK_BYTES = 128;
-    private static final int MAX_CHUNK_BYTES = 256 << 10;
+    static final int MAX_CHUNK_BYTES = 256 << 10;
 
     /** A link drops frames when 16 MiB are queued, and large live entries share the bulk lane. */
     private static final long MAX_BYTES_PER_SOURCE = 12 << 20;
@@ -67,6 +68,7 @@ public final class ShardCopier {
     private final MembershipSender sender;
     private final ChangeLog changeLog;
     private final BulkPacer pacer;
+    private final ChunkReceiver.Budgets chunkBudgets;
     private final ArrayDeque<ShardCopy> waitingCopies = new ArrayDeque<>();
     private final Map<Integer, ShardCopy> copies = new TreeMap<>();
     private final Map<Integer, FinishedCopy> finishedCopies = new TreeMap<>();
@@ -101,6 +103,8 @@ public final class ShardCopier {
         this.sender = sender;
         this.changeLog = changeLog;
         this.pacer = pacer;
+        long transferBytes = runtime.settings().capacity().getTransferBytes();
+        chunkBudgets = new ChunkReceiver.Budgets(new ByteBudget(transferBytes), new ByteBudget(transferBytes / 2));
         copiedJoinEpochs.putAll(recoveredJoinEpochs);
     }
 
@@ -251,6 +255,10 @@ public final class ShardCopier {
     /** Returns the source of each open stream. The copies maintain it. */
     Multiset<Integer> getStreamSourceIds() {
         return streamSourceIds;
+    }
+
+    ChunkReceiver.Budgets getChunkBudgets() {
+        return chunkBudgets;
     }
 
     BulkPacer getPacer() {

@@ -195,6 +195,8 @@ final class ShardCopy {
             comparePageIfListed(false);
         } else if (reply.hasChunk() && receiver != null) {
             receiver.handleChunk(reply.getChunk());
+        } else if (reply.hasProgress() && receiver != null && !receiver.tryHandleProgress(reply.getProgress())) {
+            restartPage();
         }
     }
 
@@ -266,7 +268,8 @@ final class ShardCopy {
         if (next != null && ++pullCount <= MAX_PULLS_PER_PAGE) {
             requestId = copier.createRequestId();
             sourceId = next.source().getMemberId();
-            receiver = new ChunkReceiver(runtime, next.groups(), new PullListener(current));
+            receiver = new ChunkReceiver(
+                    runtime, batches, copier.getChunkBudgets(), next.groups(), new PullListener(current));
             copier.getStreamSourceIds().add(sourceId);
             receiver.requestChunks();
         } else if (next != null || !current.canFinish()) {
@@ -309,8 +312,8 @@ final class ShardCopy {
 
         /** A node that resyncs does not vote meanwhile, so it takes no tokens. */
         @Override
-        public void awaitBandwidth(TransferChunk chunk, Runnable action) {
-            copier.getPacer().acquireBytes(resync == null ? chunk.sizeBytes() : 0, () -> runUnlessBacklogged(action));
+        public void awaitBandwidth(int byteCount, Runnable action) {
+            copier.getPacer().acquireBytes(resync == null ? byteCount : 0, () -> runUnlessBacklogged(action));
         }
 
         private void runUnlessBacklogged(Runnable action) {

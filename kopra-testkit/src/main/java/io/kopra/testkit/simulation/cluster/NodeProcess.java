@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.node.Node;
+import io.kopra.core.proto.Frame;
 import io.kopra.storage.DataDamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +74,7 @@ final class NodeProcess implements Workers {
                     random.splitRandom(),
                     new SimulatedStorage(cluster, machine, this),
                     hardware.proof,
-                    (address, lane, frame) -> cluster.sendFrame(machine, address, lane, frame),
+                    new MachineNetwork(),
                     this,
                     reason -> {
                         machine.getData().handleDataLoss(reason);
@@ -187,5 +190,21 @@ final class NodeProcess implements Workers {
         return random.drawLogUniform(
                         MIN_WAKE_NANOS, cluster.getSettings().latency().maxWorkerNanos())
                 + hardware.slowWorkers.drawDelayNanos(random);
+    }
+
+    private final class MachineNetwork implements Network {
+        @Override
+        public void sendFrame(String address, Lane lane, Frame frame) {
+            cluster.sendFrame(machine, address, lane, frame);
+        }
+
+        @Override
+        public long countQueuedBytes(String address, Lane lane) {
+            return cluster.getMachines().stream()
+                    .filter(receiver ->
+                            Machine.formatAddress(receiver.getName()).equals(address))
+                    .mapToLong(receiver -> cluster.getNetwork().countQueuedBytes(machine, receiver, lane))
+                    .sum();
+        }
     }
 }

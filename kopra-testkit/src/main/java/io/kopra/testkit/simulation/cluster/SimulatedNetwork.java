@@ -61,6 +61,13 @@ public final class SimulatedNetwork {
         return delayNanos + random.nextLong(delayNanos / 10);
     }
 
+    /** Returns the size of the frames that wait for the bandwidth of a lane. */
+    long countQueuedBytes(Machine sender, Machine receiver, Lane lane) {
+        long waitNanos =
+                sendEndNanos.getOrDefault(new Connection(sender, receiver, lane), 0L) - scheduler.getNowNanos();
+        return (long) (Math.max(0, waitNanos) / 1e9 * bytesPerSecond);
+    }
+
     void sendFrame(Machine sender, Machine receiver, Lane lane, Frame sentFrame) {
         expander.recordAccepts(sentFrame);
         observer.onFrameSent(sender, receiver, sentFrame);

@@ -1,0 +1,87 @@
+package io.kopra.core.replica;
+
+import io.kopra.core.proto.Ballot;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Counts the uncommitted entries of the cached replicas. A tail is <i>own</i> if this process leads its group or tries to.
+ * Own tails stay on the heap until they commit, so they limit writes and elections. The others are evicted.
+ */
+public final class HeapTails {
+    /** Smaller tails are bounded by the number of cached replicas. */
+    public static final int LARGE_TAIL_BYTES = 16 << 10;
+
+    private final int memberId;
+    private final int incarnation;
+    private final long maxBytes;
+    private final Set<Replica> largeTails = new LinkedHashSet<>();
+    private long ownBytes;
+    private long otherBytes;
+
+    HeapTails(int memberId, int incarnation, long maxBytes) {
+        this.memberId = memberId;
+        this.incarnation = incarnation;
+        this.maxBytes = maxBytes;
+    }
+
+    public static boolean hasLargeTail(Replica replica) {
+        return replica.tailBytes >= LARGE_TAIL_BYTES;
+    }
+
+    /** Returns whether no write may be proposed. Small ones have twice the limit, so that large ones do not stop them. */
+    public boolean isFull(boolean isLargeWrite) {
+        return ownBytes >= (isLargeWrite ? maxBytes : 2 * maxBytes);
+    }
+
+    /** Returns whether an election may start, which keeps the replica's tail on the heap until it commits. */
+    public boolean canLead(Replica replica) {
+        return !hasLargeTail(replica) || ownBytes - (replica.isTailOwn ? replica.countedTailBytes : 0) < maxBytes;
+    }
+
+    boolean canLoadTail() {
+        return otherBytes < maxBytes;
+    }
+
+    boolean needsEviction() {
+        return ownBytes + otherBytes >= maxBytes;
+    }
+
+    List<Replica> listLargeTails() {
+        return List.copyOf(largeTails);
+    }
+
+    /** Called when the replica enters the cache, and after each of its records. */
+    void updateReplica(Replica replica) {
+        countTail(replica, replica.tailBytes);
+    }
+
+    void removeReplica(Replica replica) {
+        countTail(replica, 0);
+    }
+
+    private void countTail(Replica replica, long tailBytes) {
+        if (tailBytes == 0 && replica.countedTailBytes == 0) {
+            return;
+        }
+        if (tailBytes >= LARGE_TAIL_BYTES) {
+            largeTails.add(replica);
+        } else if (replica.countedTailBytes >= LARGE_TAIL_BYTES) {
+            largeTails.remove(replica);
+        }
+        addBytes(replica, -replica.countedTailBytes);
+        Ballot ballot = replica.promisedBallot;
+        replica.isTailOwn = ballot.getMemberId() == memberId && ballot.getIncarnation() == incarnation;
+        replica.countedTailBytes = tailBytes;
+        addBytes(replica, tailBytes);
+    }
+
+    private void addBytes(Replica replica, long byteCount) {
+        if (replica.isTailOwn) {
+            ownBytes += byteCount;
+        } else {
+            otherBytes += byteCount;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.kopra.core.replica;
+
+import io.kopra.api.Limits;
+import io.kopra.core.cluster.ReplyQueue;
+import io.kopra.core.runtime.ByteBudget;
+import io.kopra.core.runtime.NodeRuntime;
+
+/** Reads stored tails in order, while the heap has space for them. */
+final class TailLoader {
+    private final NodeRuntime runtime;
+    private final HeapTails tails;
+    private final ByteBudget budget;
+    private long nextForcedLoadNanos;
+
+    TailLoader(NodeRuntime runtime, HeapTails tails) {
+        this.runtime = runtime;
+        this.tails = tails;
+        budget = new ByteBudget(runtime.settings().capacity().getTransferBytes());
+    }
+
+    /** Completes a replica that is not cached yet. {@code onLoaded} must cache it. */
+    void loadTail(Replica replica, Runnable onLoaded) {
+        long maxTailBytes = replica.storedEntries.mayHaveLargeEntry(replica.commitPosition + 1, replica.lastPosition)
+                ? ReplyQueue.LARGE_ITEM_BYTES
+                : Math.min(
+                        ReplyQueue.LARGE_ITEM_BYTES,
+                        (replica.lastPosition - replica.commitPosition) * Limits.MAX_VALUE_BYTES);
+        budget.reserveBytes(
+                maxTailBytes,
+                reservation -> awaitHeapSpace(() -> runtime.queryStore(
+                        snapshot -> {
+                            ReplicaCodec.loadTail(snapshot, replica);
+                            return replica;
+                        },
+                        _ -> {
+                            onLoaded.run();
+                            reservation.releaseBytes();
+                        })));
+    }
+
+    /** The tails on the heap may wait for the one that is stored, so one load in each settle interval always starts. */
+    private void awaitHeapSpace(Runnable startLoad) {
+        if (tails.canLoadTail() || runtime.getNowNanos() >= nextForcedLoadNanos) {
+            nextForcedLoadNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+            startLoad.run();
+        } else {
+            runtime.timers().scheduleAfter(runtime.intervals().getLingerNanos(), () -> awaitHeapSpace(startLoad));
+        }
+    }
+}

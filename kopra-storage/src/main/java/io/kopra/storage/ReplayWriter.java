@@ -1,6 +1,7 @@
 package io.kopra.storage;
 
 import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
 import io.kopra.storage.groupstore.OrderedStore;
 import io.kopra.storage.groupstore.StoreProgress;
 import java.io.IOException;
@@ -26,12 +27,12 @@ final class ReplayWriter {
         this.executor = executor;
     }
 
-    /** Adds the writes of one batch. If one is a range delete, all are applied before this returns. */
+    /** Adds the writes of one batch. If one is a range delete or a header, all are applied before this returns. */
     void addWrites(List<StoreWrite> writes, StoreProgress progress) throws IOException {
         run.addAll(writes);
         runBytes += StoreWrite.measureBytes(writes);
         runProgress = progress;
-        if (writes.stream().anyMatch(StoreWrite.DeleteRange.class::isInstance)) {
+        if (writes.stream().anyMatch(ReplayWriter::isReadByReplay)) {
             flushWrites();
         } else if (runBytes >= BatchQueue.MAX_RUN_BYTES) {
             startRun();
@@ -44,6 +45,11 @@ final class ReplayWriter {
             startRun();
         }
         awaitPreviousRun();
+    }
+
+    private static boolean isReadByReplay(StoreWrite write) {
+        return write instanceof StoreWrite.DeleteRange
+                || (write instanceof StoreWrite.Put put && put.table() == Table.HEADERS);
     }
 
     private void startRun() throws IOException {

@@ -55,6 +55,13 @@ class ReplayWriterTest {
     }
 
     @Test
+    void appliesHeaderBeforeReturning() throws IOException {
+        StoreWrite put = new StoreWrite.Put(Table.HEADERS, TestBatches.createKey(1), ByteString.EMPTY);
+        writer.addWrites(List.of(put), new StoreProgress(1, 1));
+        assertThat(appliedWrites).containsExactly(put);
+    }
+
+    @Test
     void throwsTheFailureOfTheStoreUnwrapped() throws IOException {
         for (Exception failure : List.of(new DiskFullException("Injected"), new DataDamageException("Injected"))) {
             ReplayWriter failingWriter = new ReplayWriter(

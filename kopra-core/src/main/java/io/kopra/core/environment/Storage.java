@@ -9,8 +9,8 @@ import java.util.List;
  */
 public interface Storage {
     /**
-     * Turns a WAL batch into the store writes that redo it. A snapshot that it takes has the range deletes of every
-     * earlier batch, but may lack the other writes of the latest ones.
+     * Turns a WAL batch into the store writes that redo it. A snapshot that it takes has the range deletes and headers of every
+     * earlier batch, with all writes of their batches, but may lack the other writes of the latest ones.
      */
     interface BatchReplayer {
         List<StoreWrite> replayBatch(long sequence, WalBatch records);

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds a node's state from the store and the WAL. A record is skipped if its group's header is at least as new.
  * Rows may be newer than their header; applying the same effects again, in order, ends in the same rows.
  *
- * <p>The heap holds a bounded number of committed entries, and a stored tail only once a record needs it.
+ * <p>The heap holds a bounded number of replicas and size of committed entries, and a stored tail only once a record needs it.
  */
 public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     private final Storage storage;
@@ -42,21 +43,26 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     /** Null if the store has never been flushed, and so has no header on the disk. */
     private final @Nullable ReplicaPrefetcher prefetcher;
 
-    private final Map<String, Replica> dirtyReplicas = new LinkedHashMap<>();
+    private final SequencedMap<String, Replica> dirtyReplicas = new LinkedHashMap<>();
     private final ArrayDeque<RecoveredState.LoggedAccept> unsettledAccepts = new ArrayDeque<>();
     private final Map<Integer, Long> dropSequences;
 
-    /** The shards that the replay has deleted. That is its only change to stored replicas, and outdates prefetched ones. */
+    /** The shards that the replay has deleted, which outdates their prefetched replicas. */
     private final BitSet droppedShards = new BitSet();
 
-    /** The replicas that have had entries on the heap since {@link #entryCount} was reset. */
+    /** The replicas that have had entries on the heap since {@link #recordBytes} was reset. */
     private final Set<Replica> retainingReplicas = new LinkedHashSet<>();
 
     /** The replicas that the current batch has changed while their tails were in the store. */
     private final Set<Replica> unloadedReplicas = new LinkedHashSet<>();
 
-    private final long maxEntryCount;
-    private long entryCount;
+    private final long maxRecordBytes;
+    private long recordBytes;
+
+    private final int maxReplicaCount;
+
+    /** Whether the previous batch has evicted replicas, whose prefetched copies are then outdated. */
+    private boolean hasEvictedReplicas;
 
     private final RecentRecords recentRecords;
 
@@ -66,13 +72,15 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
 
     private Recovery(Storage storage, NodeSettings.Capacity capacity) {
         recentRecords = new RecentRecords(Math.ceilDiv(capacity.maxCachedGroups(), 4));
-        maxEntryCount = capacity.maxBufferedBytes() / (2 * BatchWriter.ENTRY_OVERHEAD_BYTES);
+        maxRecordBytes = capacity.maxBufferedBytes() / 2;
+        // The prefetcher may hold as many again.
+        maxReplicaCount = Math.ceilDiv(capacity.maxCachedGroups(), 2);
         this.storage = storage;
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             nodeRecord = readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser());
             dropSequences = StoreKeys.readShardValues(snapshot, StoreKeys.DROP_SEQUENCES);
         }
-        prefetcher = nodeRecord == null ? null : new ReplicaPrefetcher(storage, nodeRecord);
+        prefetcher = nodeRecord == null ? null : new ReplicaPrefetcher(storage, nodeRecord, maxReplicaCount);
     }
 
     /** Blocks until the WAL is replayed. */
@@ -110,6 +118,10 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     public List<StoreWrite> replayBatch(long sequence, WalBatch batch) {
         firstSequence = Math.min(firstSequence, sequence);
         writes = new ArrayList<>();
+        if (prefetcher != null && (hasEvictedReplicas || prefetcher.isFull())) {
+            prefetcher.discardReplicas();
+        }
+        hasEvictedReplicas = false;
         if (batch.hasNodeRecord()) {
             nodeRecord = batch.getNodeRecord();
             writes.add(new StoreWrite.Put(Table.METADATA, StoreKeys.NODE_RECORD, nodeRecord.toByteString()));
@@ -161,7 +173,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         }
         replica.applyRecord(record, this);
         replica.dropHeapEntries(Math.min(replica.commitPosition, replica.storedValidEnd));
-        entryCount += Replica.countEntries(record);
+        recordBytes += record.getSerializedSize() + Replica.countEntries(record) * BatchWriter.ENTRY_OVERHEAD_BYTES;
         if (!replica.isTailLoaded()) {
             unloadedReplicas.add(replica);
         } else if (replica.heapEntries != null) {
@@ -173,16 +185,28 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     private void storeDueReplicas(long sequence) {
         unloadedReplicas.forEach(replica -> storeReplica(replica, sequence));
         unloadedReplicas.clear();
-        if (entryCount > maxEntryCount) {
+        if (recordBytes > maxRecordBytes) {
             retainingReplicas.stream()
                     .filter(replica -> replica.getFirstHeapPosition() <= replica.commitPosition)
                     .forEach(replica -> storeReplica(replica, sequence));
             retainingReplicas.clear();
-            entryCount = 0;
+            recordBytes = 0;
+        }
+        if (dirtyReplicas.size() > maxReplicaCount) {
+            evictOldestReplicas(sequence);
         }
     }
 
-    /** The replica stays in {@link #dirtyReplicas}, because a snapshot may lack these writes until the replay ends. */
+    /** Evicts a quarter of the limit, because each call discards the prefetched replicas. A later record loads its group again. */
+    private void evictOldestReplicas(long sequence) {
+        while (dirtyReplicas.size() > maxReplicaCount - maxReplicaCount / 4) {
+            Replica replica = dirtyReplicas.pollFirstEntry().getValue();
+            retainingReplicas.remove(replica);
+            storeReplica(replica, sequence);
+        }
+        hasEvictedReplicas = true;
+    }
+
     private void storeReplica(Replica replica, long sequence) {
         replica.lastSequence = sequence;
         ReplicaCodec.storeLog(replica, writes);

@@ -15,14 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaPrefetcher {
     private final Storage storage;
     private final NodeRecord nodeRecord;
-    private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    private final int maxReplicaCount;
+    private volatile Map<String, Replica> currentReplicas = new ConcurrentHashMap<>();
 
-    ReplicaPrefetcher(Storage storage, NodeRecord nodeRecord) {
+    ReplicaPrefetcher(Storage storage, NodeRecord nodeRecord, int maxReplicaCount) {
+        this.maxReplicaCount = maxReplicaCount;
         this.storage = storage;
         this.nodeRecord = nodeRecord;
     }
 
     void loadReplicas(WalBatch batch) {
+        // The map is read first, so that what an older snapshot has never reaches a newer map.
+        Map<String, Replica> replicas = currentReplicas;
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             for (GroupRecord record : RecordCodec.readRecords(batch)) {
                 // Any other record usually follows one of these closely.
@@ -30,8 +34,11 @@ final class ReplicaPrefetcher {
                 String groupId = record.getGroupId();
                 if (startsWork && !replicas.containsKey(groupId)) {
                     int shard = Shards.computeShard(groupId, nodeRecord.getShardCount());
-                    replicas.putIfAbsent(
-                            groupId, ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, nodeRecord.getSite()));
+                    // A replica that is not kept has still brought its header into the store's cache.
+                    Replica replica = ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, nodeRecord.getSite());
+                    if (replicas.size() < maxReplicaCount) {
+                        replicas.putIfAbsent(groupId, replica);
+                    }
                 }
             }
         }
@@ -40,6 +47,15 @@ final class ReplicaPrefetcher {
     /** Returns the replica as it was loaded, unless the caller has changed it since. */
     @Nullable
     Replica findReplica(String groupId) {
-        return replicas.get(groupId);
+        return currentReplicas.get(groupId);
+    }
+
+    boolean isFull() {
+        return currentReplicas.size() >= maxReplicaCount;
+    }
+
+    /** Discards the replicas of all snapshots that were taken before this call, also those that are still loading. */
+    void discardReplicas() {
+        currentReplicas = new ConcurrentHashMap<>();
     }
 }

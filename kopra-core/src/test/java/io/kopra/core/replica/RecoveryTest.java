@@ -2,6 +2,7 @@ package io.kopra.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
@@ -19,8 +20,11 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -87,13 +91,81 @@ class RecoveryTest {
         assertThat(header.getLastPosition()).isEqualTo(STORED_POSITION);
     }
 
+    @Test
+    void evictsReplicasAboveTheLimitAndLoadsThemAgainWithTheirChanges() {
+        int groupCount = 4 * CAPACITY.maxCachedGroups();
+        List<WalBatch> batches = new ArrayList<>();
+        for (int index = 0; index < 2 * groupCount; index++) {
+            GroupRecord.Builder record = GroupRecord.newBuilder().setGroupId("group-" + index % groupCount);
+            if (index < groupCount) {
+                record.setPromisedBallot(Ballot.newBuilder().setRound(1));
+            } else {
+                record.addLearnedEntries(Entry.getDefaultInstance());
+            }
+            batches.add(WalBatch.newBuilder().addFormat1Records(record).build());
+        }
+        OneGroupStorage storage = new OneGroupStorage(batches.toArray(WalBatch[]::new));
+
+        Collection<Replica> replicas = Recovery.recoverState(storage, CAPACITY).dirtyReplicas();
+
+        assertThat(replicas.size()).isBetween(1, CAPACITY.maxCachedGroups());
+        replicas.forEach(replica -> storage.writtenHeaders.put(
+                replica.getGroupKey(),
+                ReplicaCodec.createHeader(replica, replica.lastSequence).toByteString()));
+        assertThat(storage.writtenHeaders.values()).hasSize(groupCount).allSatisfy(encodedHeader -> {
+            GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), encodedHeader);
+            assertThat(header.getPromisedBallot().getRound()).isEqualTo(1);
+            assertThat(header.getCommitPosition()).isEqualTo(STORED_POSITION + 1);
+        });
+    }
+
+    @Test
+    void usesNoPrefetchedCopyOfAnEvictedReplica() {
+        WalBatch.Builder promises = PROMISE.toBuilder();
+        for (int index = 0; index < CAPACITY.maxCachedGroups(); index++) {
+            promises.addFormat1Records(
+                    GroupRecord.newBuilder().setGroupId("group-" + index).setStablePosition(STORED_POSITION));
+        }
+        WalBatch learned = WalBatch.newBuilder()
+                .addFormat1Records(
+                        GroupRecord.newBuilder().setGroupId(GROUP_ID).addLearnedEntries(Entry.getDefaultInstance()))
+                .build();
+        OneGroupStorage storage = new OneGroupStorage(learned, promises.build(), learned);
+
+        // The first batch loads the group itself. The prefetch of the second has the stored state, without that entry.
+        storage.prefetchedSequence = 2;
+        Replica replica =
+                Iterables.getLast(Recovery.recoverState(storage, CAPACITY).dirtyReplicas());
+
+        assertThat(replica.getGroupId()).isEqualTo(GROUP_ID);
+        assertThat(replica.getCommitPosition()).isEqualTo(STORED_POSITION + 2);
+    }
+
+    @Test
+    void storesLargeRetainedEntriesDuringTheReplay() {
+        Entry entry = Entry.newBuilder()
+                .setEffects(ByteString.copyFrom(new byte[500_000]))
+                .build();
+        WalBatch learned = WalBatch.newBuilder()
+                .addFormat1Records(GroupRecord.newBuilder().setGroupId(GROUP_ID).addLearnedEntries(entry))
+                .build();
+        OneGroupStorage storage =
+                new OneGroupStorage(Stream.generate(() -> learned).limit(200).toArray(WalBatch[]::new));
+
+        Replica replica = Iterables.getOnlyElement(
+                Recovery.recoverState(storage, CAPACITY).dirtyReplicas());
+
+        long heapEntryCount = replica.getLastPosition() + 1 - replica.getFirstHeapPosition();
+        assertThat(heapEntryCount * entry.getSerializedSize()).isLessThan(CAPACITY.maxBufferedBytes());
+    }
+
     private static List<Long> recoverCommitPositions(Storage storage) {
         return Recovery.recoverState(storage, CAPACITY).dirtyReplicas().stream()
                 .map(Replica::getCommitPosition)
                 .toList();
     }
 
-    /** Stores one header in one shard, and prefetches every batch before it replays the first. */
+    /** Has one shard, in which every group starts with the same header. It prefetches all batches at once. */
     private static final class OneGroupStorage implements Storage, StoreSnapshot {
         private final List<WalBatch> batches;
         private final List<StoreWrite.Put> puts = new ArrayList<>();
@@ -103,7 +175,11 @@ class RecoveryTest {
                 .setStablePosition(STORED_POSITION)
                 .build()
                 .toByteString();
+        private final Map<ByteString, ByteString> writtenHeaders = new HashMap<>();
         private int headerReadCount;
+
+        /** The prefetching precedes the replay of this batch. */
+        private int prefetchedSequence = 1;
 
         OneGroupStorage(WalBatch... batches) {
             this.batches = List.of(batches);
@@ -111,14 +187,19 @@ class RecoveryTest {
 
         @Override
         public long replayWal(BatchReplayer replayer) {
-            batches.forEach(replayer::prefetchBatch);
             long sequence = 0;
             for (WalBatch batch : batches) {
+                if (sequence + 1 == prefetchedSequence) {
+                    batches.forEach(replayer::prefetchBatch);
+                }
                 for (StoreWrite write : replayer.replayBatch(++sequence, batch)) {
                     if (write instanceof StoreWrite.DeleteRange) {
                         header = null;
                     } else if (write instanceof StoreWrite.Put put) {
                         puts.add(put);
+                        if (put.table() == Table.HEADERS) {
+                            writtenHeaders.put(put.key(), put.value());
+                        }
                     }
                 }
             }
@@ -129,7 +210,7 @@ class RecoveryTest {
         public ByteString getValue(Table table, ByteString key) {
             if (table == Table.HEADERS) {
                 headerReadCount++;
-                return header;
+                return writtenHeaders.getOrDefault(key, header);
             }
             return key.equals(StoreKeys.NODE_RECORD)
                     ? NodeRecord.newBuilder().setShardCount(1).build().toByteString()

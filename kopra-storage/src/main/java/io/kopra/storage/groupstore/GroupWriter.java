@@ -3,6 +3,7 @@ package io.kopra.storage.groupstore;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the next roots of groups, for one thread of a checkpoint. New rows usually become one more delta, without a
- * read. Deltas of similar size are merged when there are too many, and all are folded into the tree when they are large.
+ * read of a leaf. Deltas of similar size are merged when there are too many, and all are folded into the tree when they are large.
  */
 final class GroupWriter {
     /** A tombstone counts as this part of the fold size, because it keeps the space of the row that it hides. */
@@ -87,11 +88,14 @@ final class GroupWriter {
         int mergedCount = hasVictimDelta ? deltas.size() : countMergedDeltas(deltas, added);
         boolean isCompleteFold = tree == null
                 || (foldsEagerly && (hasVictim || total.tombstoneCount() > 0))
+                // A moved page is young again, and a log's deleted entries may be the rows of a deleted group.
+                || (group.isShardLog() && hasVictim && total.tombstoneCount() > 0)
                 || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
         // A delta is not worth writing if one more like it would cause a fold.
         boolean isNearlyFull = computeWeight(total) + added.sizeBytes() >= foldBytes;
         // A delta has no range tombstones, so a range delete is applied to all deltas and the tree at once.
         boolean isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull;
+        isFold = isFold || (tree != null && writes != null && hidesLargeRow(tree, writes));
         if (tree != null && tree.level() == 0) {
             boolean mergesAll = mergedCount > 0 && mergedCount == deltas.size();
             isFold |= hasVictim || (mergesAll && tree.pageBytes() <= 2 * total.sizeBytes());
@@ -120,8 +124,45 @@ final class GroupWriter {
         }
     }
 
+    /** Returns whether a write replaces or deletes a row that fills its leaf. It reads only inner pages. */
+    private boolean hidesLargeRow(PageRef tree, MemtableRows writes) {
+        if (tree.level() == 0) {
+            return hasOneLargeRow(tree);
+        }
+        RowCursor changes = writes.openCursor(false);
+        changes.seekKey(Keys.EMPTY);
+        return hidesLargeRow(tree, null, changes);
+    }
+
+    /** Consumes the changes below {@code end}, unless it returns true. */
+    private boolean hidesLargeRow(PageRef innerPage, byte @Nullable [] end, RowCursor changes) {
+        // The next checkpoint will probably need the page again, so it enters the cache.
+        try (Page page = reader.readPage(innerPage, Access.BLOCKING)) {
+            while (changes.isBelow(end)) {
+                int found = page.searchKey(changes.copyKey());
+                if (innerPage.level() == 1) {
+                    if (found >= 0 && hasOneLargeRow(page.getChild(found))) {
+                        return true;
+                    }
+                    changes.advanceRow();
+                } else {
+                    int index = found >= 0 ? found : Math.max(0, ~found - 1);
+                    byte[] childEnd = index + 1 == page.getEntryCount() ? end : page.copyKey(index + 1);
+                    if (hidesLargeRow(page.getChild(index), childEnd, changes)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean hasOneLargeRow(PageRef leaf) {
+        return leaf.count() == 1 && leaf.pageBytes() >= minLeafWeight;
+    }
+
     /** Keeps changes that are too few to be worth the rewriting of their leaf, for the delta that follows the fold. */
-    private boolean tryRetainChanges(RowCursor changes, byte @Nullable [] end) {
+    private boolean tryRetainChanges(PageRef leaf, byte[] leafKey, RowCursor changes, byte @Nullable [] end) {
         double maxWeight =
                 Math.min(minLeafWeight, (foldBytes * MAX_RETAINED_FRACTION - retainedWeight) * MAX_LEAF_SHARE);
         byte[] firstKey = changes.copyKey();
@@ -129,7 +170,7 @@ final class GroupWriter {
         long weight = 0;
         for (; changes.isBelow(end); changes.advanceRow()) {
             weight += computeWeight(new DeltaSize(measureRow(changes), changes.isTombstone() ? 1 : 0));
-            if (weight >= maxWeight) {
+            if (weight >= maxWeight || (hasOneLargeRow(leaf) && Arrays.equals(changes.copyKey(), leafKey))) {
                 deltaBuilder.truncateEntries(previousCount);
                 changes.seekKey(firstKey);
                 return false;

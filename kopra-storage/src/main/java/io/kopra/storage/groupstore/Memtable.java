@@ -48,6 +48,7 @@ final class Memtable {
     /** Makes all writes so far visible, atomically. */
     void publishWrites() {
         publishedBytes = memory.getUsedBytes();
+        lists.discardEmptyRanges();
     }
 
     int getPublishedBytes() {

@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.model.InvariantViolationError;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * recorded ranges of a list are disjoint, and never change.
  */
 final class SkipListWriter {
+    /** A list gets {@link EmptyRanges} once a delete has passed this many removed keys and recorded ranges. */
+    private static final int MAX_UNTRACKED_SKIP_COUNT = 32;
+
     private final MemtableBuffer memory;
     private final SplittableRandom heightRandom = new SplittableRandom(0);
 
@@ -22,6 +27,9 @@ final class SkipListWriter {
     private final int[] predecessors = new int[SkipList.MAX_HEIGHT];
 
     private int latestHead;
+
+    /** By head. Only a checkpoint drops removed keys, and none can start inside an atomic write. */
+    private final Map<Integer, EmptyRanges> emptyRanges = new HashMap<>();
 
     SkipListWriter(MemtableBuffer memory) {
         this.memory = memory;
@@ -79,6 +87,25 @@ final class SkipListWriter {
         if (range.isEmpty()) {
             return 0;
         }
+        EmptyRanges tracked = emptyRanges.get(head);
+        if (tracked != null) {
+            return tracked.addRange(range).stream()
+                    .mapToInt(part -> deletePart(head, part))
+                    .sum();
+        }
+        int skippedCount = deletePart(head, range);
+        if (skippedCount > MAX_UNTRACKED_SKIP_COUNT) {
+            emptyRanges.put(head, new EmptyRanges(range));
+        }
+        return skippedCount;
+    }
+
+    /** Called after each atomic write, whose size therefore bounds the heap that tracking takes. */
+    void discardEmptyRanges() {
+        emptyRanges.clear();
+    }
+
+    private int deletePart(int head, KeyRange range) {
         int skippedCount = 0;
         for (int node = SkipList.findCeiling(memory.bytes, head, range.start());
                 node != 0 && SkipList.compareKey(memory.bytes, node, range.end()) < 0;
@@ -116,6 +143,9 @@ final class SkipListWriter {
 
     /** Returns the node of {@code key}. A new one has no value, so readers pass it. */
     private int acquireNode(int head, byte[] key) {
+        if (!emptyRanges.isEmpty() && emptyRanges.containsKey(head)) {
+            emptyRanges.get(head).removeKey(key);
+        }
         int predecessor = isInLatestGap(head, key)
                 ? predecessors[0]
                 : SkipList.findPredecessor(memory.bytes, head, key, predecessors);

@@ -60,10 +60,7 @@ final class TreeBuilder {
             flushLevel(lower);
         }
         PageBuilder pending = getLevel(level);
-        int pendingBytes = pending.measurePage(pending.getEntryCount());
-        if (pending.getEntryCount() > 0
-                && pendingBytes < targetPageBytes / 4
-                && pendingBytes + subtree.pageBytes() <= maxPageBytes) {
+        if (wouldMergePage(subtree)) {
             try (Page page = reader.readPage(subtree, Access.CHECKPOINT)) {
                 pending.addEntries(page, 0, page.getEntryCount());
             }
@@ -72,6 +69,15 @@ final class TreeBuilder {
             flushLevel(level);
             addChild(firstKey, writer.evacuatePage(subtree, firstKey));
         }
+    }
+
+    /** Returns whether {@code page} would be copied into a new page, with the pending entries of its level. */
+    boolean wouldMergePage(PageRef page) {
+        PageBuilder pending = getLevel(page.level());
+        int pendingBytes = pending.measurePage(pending.getEntryCount());
+        return pending.getEntryCount() > 0
+                && pendingBytes < targetPageBytes / 4
+                && pendingBytes + page.pageBytes() <= maxPageBytes;
     }
 
     /** Adds a run of the children of {@code parent}, which has {@code level}. None of them may be in a victim. */

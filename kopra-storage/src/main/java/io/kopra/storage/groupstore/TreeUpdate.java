@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class TreeUpdate {
     /** Decides about the changes to a leaf that nothing else rewrites. */
     interface ChangeFilter {
-        ChangeFilter NONE = (_, _) -> false;
+        ChangeFilter NONE = (_, _, _, _) -> false;
 
         /** Either consumes the changes below {@code end} and returns true, or leaves the cursor where it is. */
-        boolean tryRetainChanges(RowCursor changes, byte @Nullable [] end);
+        boolean tryRetainChanges(PageRef leaf, byte[] firstKey, RowCursor changes, byte @Nullable [] end);
     }
 
     private final PageReader reader;
@@ -86,11 +86,18 @@ final class TreeUpdate {
         } else if ((range != null && (end == null || Arrays.compareUnsigned(range.start(), end) < 0))
                 || (subtree.level() > 0
                         && (rewrittenAddresses.contains(subtree.address()) || !canShareLevel(subtree.level())))
-                || (changes.isBelow(end) && (subtree.level() > 0 || !filter.tryRetainChanges(changes, end)))) {
+                || (changes.isBelow(end) && !tryRetainChanges(subtree, firstKey, end))) {
             rewritePage(subtree, end);
         } else {
             builder.addSubtree(firstKey, subtree);
         }
+    }
+
+    /** A leaf that is copied anyway takes its changes, so that the rows which they hide never reach a newer segment. */
+    private boolean tryRetainChanges(PageRef subtree, byte[] firstKey, byte @Nullable [] end) {
+        return subtree.level() == 0
+                && !builder.wouldMergePage(subtree)
+                && filter.tryRetainChanges(subtree, firstKey, changes, end);
     }
 
     /** Returns whether the new tree can take an unchanged page of {@code level} next. */

@@ -108,6 +108,8 @@ public final class Forwarder {
                 ? WATCH_TIMEOUT_LEASES * leaseNanos
                 : leaseNanos * 3 / 2 + callBytes * NANOS_PER_BYTE;
         long timeoutNanos = Math.min(call.getOrigin().deadlineNanos() - nowNanos, maxNanos);
+        // An idle watch is answered at its timeout, and that answer must arrive before this node's own.
+        long marginNanos = call.getRequest().hasWatch() ? Math.min(timeoutNanos, leaseNanos) / 2 : 0;
         call.setMayTakeEffect(call.isWrite());
         call.enterStage(CallStage.FORWARDED);
         long forwardId = runtime.requestIds().allocateId();
@@ -121,7 +123,7 @@ public final class Forwarder {
         ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
                 .setForwardId(forwardId)
                 .setCall(call.getCall())
-                .setTimeoutMillis(Math.clamp(timeoutNanos / 1_000_000, 0, Integer.MAX_VALUE))
+                .setTimeoutMillis(Math.clamp((timeoutNanos - marginNanos) / 1_000_000, 0, Integer.MAX_VALUE))
                 .setOriginSite(call.getOrigin().site())
                 .setDeclinedSites(declinedSites);
         if (topology.findPeer(memberId) == null) {

@@ -6,7 +6,6 @@ import com.google.protobuf.ExtensionRegistryLite;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.Change;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.StoredMessages;
@@ -66,25 +65,5 @@ record CommittedEntry(Change change, boolean isRestore, boolean hasValues) {
                     "Committed effects are malformed: sizeBytes=" + effects.size(), exception);
         }
         return keys.build().toByteString();
-    }
-
-    /** Returns the part of the change that is in {@code range}. */
-    Change selectRange(KeyRange range) {
-        if (range.getStart().isEmpty() && range.getEnd().isEmpty()) {
-            return change;
-        }
-        Change.Builder selected = Change.newBuilder().setPosition(change.getPosition());
-        for (Mutation mutation : change.getMutationsList()) {
-            if (mutation.hasDeleteRange()) {
-                KeyRange overlap = KeyRanges.intersectRanges(range, mutation.getDeleteRange());
-                if (!KeyRanges.isEmptyRange(overlap)) {
-                    selected.addMutations(Mutations.createDeleteRange(overlap));
-                }
-            } else if (KeyRanges.containsKey(
-                    range, mutation.hasPut() ? mutation.getPut().getKey() : mutation.getDelete())) {
-                selected.addMutations(mutation);
-            }
-        }
-        return selected.build();
     }
 }

@@ -84,14 +84,24 @@ final class Watch {
     }
 
     /** Adds {@code entry}, which is above the watch's position, if it is the next one and the response has capacity. */
-    void addEntry(CommittedEntry entry) {
+    void addEntry(CommittedEntry entry, RangeSelector selector) {
         if (entry.change().getPosition() != nextPosition) {
             reportGap();
         } else if (entry.isRestore()) {
             reportError(ErrorCode.POSITION_TOO_OLD, "The group was restored at position " + nextPosition);
         } else if (response == null || (!response.hasError() && responseBytes < MAX_RESPONSE_BYTES)) {
-            addChange(entry.selectRange(range), entry.hasValues());
+            Change change = selector.trySelectRange(entry.change(), range);
+            if (change == null) {
+                reportOverload();
+            } else {
+                addChange(change, entry.hasValues());
+            }
         }
+    }
+
+    /** The caller's next request reads the entries from the history. */
+    void reportOverload() {
+        reportError(ErrorCode.OVERLOADED, "The node is selecting large changes for other watches");
     }
 
     private void addChange(Change change, boolean hasValues) {

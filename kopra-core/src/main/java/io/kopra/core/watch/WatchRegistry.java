@@ -30,6 +30,7 @@ public final class WatchRegistry {
 
     private final TreeSet<Watch> watchesByDeadline = new TreeSet<>(Watch.DEADLINE_ORDER);
     private final ArrayDeque<Watch> answeredWatches = new ArrayDeque<>();
+    private final RangeSelector selector = new RangeSelector();
     private long nextWatchId;
 
     /** The watchers of one group tend to ask for the same entries, and copying a large one for each stalls the loop. */
@@ -44,6 +45,11 @@ public final class WatchRegistry {
 
     public int getWatchCount() {
         return watchesByDeadline.size();
+    }
+
+    /** Called once per tick. */
+    public void refillBudget() {
+        selector.refillBudget();
     }
 
     public boolean isWatched(String groupId) {
@@ -82,7 +88,7 @@ public final class WatchRegistry {
             if (watch.getPosition() < position && !watch.isPositionsOnly()) {
                 entry = entry == null ? CommittedEntry.decodeEntry(position, effects, true) : entry;
                 queueResponse(watch);
-                watch.addEntry(entry);
+                watch.addEntry(entry, selector);
             }
         }
         return history.appendChange(groupId, position, previousOffset, effects);
@@ -121,12 +127,21 @@ public final class WatchRegistry {
     private void readHistory(Watch watch, LogEnd logEnd) {
         long position = watch.getNextPosition() - 1;
         HistoryRange range = new HistoryRange(watch.getGroupId(), position, logEnd);
-        if (!range.equals(lastReadRange)) {
+        boolean isDecoded = range.equals(lastReadRange);
+        if (!isDecoded) {
+            if (!selector.hasBudget()) {
+                watch.reportOverload();
+                return;
+            }
             lastReadRange = range;
             lastReadEntries = history.readEntries(
                     watch.getGroupId(), logEnd.position(), logEnd.historyOffset(), position, Watch.MAX_RESPONSE_BYTES);
         }
-        lastReadEntries.forEach(watch::addEntry);
+        lastReadEntries.forEach(entry -> watch.addEntry(entry, selector));
+        if (!isDecoded) {
+            // This follows the selection, so that a watch that has decoded entries can also select one.
+            lastReadEntries.forEach(entry -> selector.chargeDecoding(entry.change()));
+        }
         if (lastReadEntries.isEmpty()) {
             watch.skipEntries(logEnd.position());
         }

@@ -9,6 +9,7 @@ import static io.kopra.core.transaction.TestCalls.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.KeyRanges;
+import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.CommitRequest;
@@ -16,18 +17,23 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.api.proto.Writes;
 import io.kopra.core.transaction.TestCalls;
 import io.kopra.core.transaction.TestGroup;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WatchRegistryTest {
     private static final String GROUP_ID = TestCalls.GROUP_ID;
     private static final long DEADLINE_NANOS = 1_000;
 
-    private final WatchRegistry registry = new WatchRegistry(new ChangeHistory(4_096, new Random(1)), 3);
+    private WatchRegistry registry = new WatchRegistry(new ChangeHistory(4_096, new Random(1)), 3);
     private final TestGroup group = new TestGroup();
     private final List<Response> responses = new ArrayList<>();
     private long historyOffset;
@@ -184,6 +190,74 @@ class WatchRegistryTest {
                         ErrorCode.ERROR_CODE_UNSPECIFIED);
         assertThat(registry.getWatchCount()).isZero();
         assertThat(registry.isWatched(GROUP_ID)).isFalse();
+    }
+
+    @Test
+    void watchesOfEqualRangesShareOneSelection() {
+        registry = new WatchRegistry(new ChangeHistory(16 << 20, new Random(1)), 1_000);
+        IntStream.range(0, 1_000).forEach(_ -> addWatch(createRangeWatch("a", "z")));
+        commitEntry(createImport(10_000));
+        registry.sendResponses(0);
+
+        Set<Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
+        responses.forEach(response -> changes.add(response.getChanges(0)));
+        assertThat(responses.size()).isEqualTo(1_000);
+        assertThat(changes.size()).isEqualTo(1);
+    }
+
+    @Test
+    void boundsTheMutationsThatItSelectsInATickAndServesEveryWatchLater() {
+        registry = new WatchRegistry(new ChangeHistory(16 << 20, new Random(1)), 1_000);
+        int watchCount = 300;
+        IntStream.range(0, watchCount).forEach(index -> addWatch(createRangeWatch("a", "z" + index)));
+        commitEntry(createImport(10_000));
+        registry.sendResponses(0);
+
+        for (int tickCount = 0; !responses.isEmpty(); tickCount++) {
+            assertThat(tickCount).isLessThan(10);
+            assertThat(responses.stream()
+                            .flatMap(response -> response.getChangesList().stream())
+                            .mapToInt(Change::getMutationsCount)
+                            .sum())
+                    .isLessThanOrEqualTo(RangeSelector.BUDGET_PER_TICK + 10_000);
+            long refusedCount = responses.stream()
+                    .filter(response -> response.getError().getCode() == ErrorCode.OVERLOADED)
+                    .count();
+            assertThat(responses.stream()
+                            .filter(response -> response.getPosition() == 1)
+                            .count())
+                    .isEqualTo(responses.size() - refusedCount);
+            responses.clear();
+            registry.refillBudget();
+            for (int index = 0; index < refusedCount; index++) {
+                addWatch(createRangeWatch("a", "z" + index));
+            }
+        }
+    }
+
+    @Test
+    void clippedRangeDeletesDoNotRepeatTheBoundsOfTheWatch() {
+        WatchRequest.Builder watch = createRangeWatch("b".repeat(4_000), "c".repeat(4_000));
+        addWatch(watch);
+        Mutation put = Mutations.createPut(encodeText("c"), encodeText("1"));
+        commitEntry(createPut("c", "overwritten")
+                .mergeWrites(Writes.newBuilder()
+                        .addAllMutations(Collections.nCopies(10_000, Mutations.createDeleteRange(KeyRanges.ALL_KEYS)))
+                        .addMutations(put)
+                        .build()));
+        registry.sendResponses(0);
+
+        assertThat(responses.getFirst().getSerializedSize()).isLessThan(3 * Limits.MAX_KEY_BYTES);
+        assertThat(responses.getFirst().getChanges(0).getMutationsList())
+                .containsExactly(Mutations.createDeleteRange(watch.getRange()), put);
+    }
+
+    private static CommitRequest.Builder createImport(int rowCount) {
+        CommitRequest.Builder commit = TestCalls.createCommit();
+        for (int index = 0; index < rowCount; index++) {
+            commit.getWritesBuilder().addMutations(Mutations.createPut(encodeText("k" + index), encodeText("")));
+        }
+        return commit;
     }
 
     private static Change createChange(long position, Mutation mutation) {

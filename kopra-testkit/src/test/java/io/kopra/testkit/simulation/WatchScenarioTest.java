@@ -3,6 +3,7 @@ package io.kopra.testkit.simulation;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
@@ -15,6 +16,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +64,23 @@ class WatchScenarioTest {
         assertThat(watch.awaitResponse().getChangesList())
                 .extracting(Change::getPosition)
                 .containsExactly(position);
+    }
+
+    @Test
+    void idleWatchAtWitnessEndsWithNoChangeInEveryPhaseOfATick() {
+        List<Response> responses = new ArrayList<>();
+        Request watch = script.createRequest(GROUP_ID)
+                .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                .build();
+        for (int index = 0; index < 100; index++) {
+            script.testbed
+                    .client()
+                    .submitCopy(script.getMachine(D + index % 2), watch, 2 * LEASE_NANOS, responses::add);
+            script.runFor(LEASE_NANOS / 499);
+        }
+        script.runUntil(() -> responses.size() == 100);
+
+        assertThat(responses).noneMatch(Response::hasError);
     }
 
     @ParameterizedTest

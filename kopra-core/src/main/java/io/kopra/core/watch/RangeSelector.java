@@ -1,0 +1,96 @@
+package io.kopra.core.watch;
+
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
+import io.kopra.api.WriteBuffer;
+import io.kopra.api.proto.Change;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the part of a change that is in a watch's range. Time and memory would follow the product of watches and
+ * mutations, so equal ranges share a result, and other work has a budget for each tick. One item may always exceed it.
+ */
+final class RangeSelector {
+    /** In key comparisons: about 10 ms of the event loop. */
+    static final int BUDGET_PER_TICK = 500_000;
+
+    /** The cost of a mutation that is allocated, and not only compared. */
+    static final int ALLOCATION_COST = 8;
+
+    /** A change of up to this many mutations costs less than the rest of its response, and is not charged. */
+    private static final int MAX_FREE_MUTATIONS = 16;
+
+    private record Selection(Change change, KeyRange range, Change result) {}
+
+    private long remainingBudget = BUDGET_PER_TICK;
+    private @Nullable Selection lastSelection;
+
+    void refillBudget() {
+        remainingBudget = BUDGET_PER_TICK;
+        lastSelection = null;
+    }
+
+    boolean hasBudget() {
+        return remainingBudget > 0;
+    }
+
+    void chargeDecoding(Change change) {
+        if (change.getMutationsCount() > MAX_FREE_MUTATIONS) {
+            remainingBudget -= (long) ALLOCATION_COST * change.getMutationsCount();
+        }
+    }
+
+    /** Returns null if the budget is used up. */
+    @Nullable
+    @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost as much as selecting again.
+    Change trySelectRange(Change change, KeyRange range) {
+        if (range.getStart().isEmpty() && range.getEnd().isEmpty()) {
+            return change;
+        }
+        if (lastSelection != null
+                && lastSelection.change() == change
+                && lastSelection.range().equals(range)) {
+            return lastSelection.result();
+        }
+        boolean isFree = change.getMutationsCount() <= MAX_FREE_MUTATIONS;
+        if (!isFree && !hasBudget()) {
+            return null;
+        }
+        List<Mutation> mutations = new ArrayList<>();
+        int clippedCount = 0;
+        for (Mutation mutation : change.getMutationsList()) {
+            if (mutation.hasDeleteRange()) {
+                KeyRange overlap = KeyRanges.intersectRanges(range, mutation.getDeleteRange());
+                if (!KeyRanges.isEmptyRange(overlap)) {
+                    boolean isClipped = !overlap.equals(mutation.getDeleteRange());
+                    mutations.add(isClipped ? Mutations.createDeleteRange(overlap) : mutation);
+                    clippedCount += isClipped ? 1 : 0;
+                }
+            } else if (KeyRanges.containsKey(
+                    range, mutation.hasPut() ? mutation.getPut().getKey() : mutation.getDelete())) {
+                mutations.add(mutation);
+            }
+        }
+        boolean isMerged = clippedCount > MAX_FREE_MUTATIONS;
+        Change result = Change.newBuilder()
+                .setPosition(change.getPosition())
+                .addAllMutations(isMerged ? mergeMutations(mutations) : mutations)
+                .build();
+        if (!isFree) {
+            remainingBudget -= change.getMutationsCount() + (isMerged ? (long) ALLOCATION_COST * mutations.size() : 0);
+            lastSelection = new Selection(change, range, result);
+        }
+        return result;
+    }
+
+    /** Each clipped delete repeats a bound of the range, which may have 4 KiB. In the net effect, at most two do. */
+    private static List<Mutation> mergeMutations(List<Mutation> mutations) {
+        WriteBuffer buffer = new WriteBuffer();
+        mutations.forEach(buffer::applyMutation);
+        return buffer.getMutations();
+    }
+}

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.gson.JsonObject;
+import io.kopra.client.ClientConfig;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
 import java.io.IOException;
@@ -105,6 +106,25 @@ class DeploymentTest {
         application.runJson("put", "app/1", "key", "value").requireSuccess();
         application.runJson("put", "other", "key", "value").requireError(1, "PERMISSION_DENIED");
         application.runJson("status").requireError(1, "PERMISSION_DENIED");
+    }
+
+    @Test
+    void laterRenderKeepsTheAuthorityAndTheClientSettings() throws IOException {
+        Path hostsFile = directory.resolve("hosts.yaml");
+        Path clientFile = directory.resolve("client.yaml");
+        Cli render = Cli.createWithArguments("--hosts", hostsFile, "--output", directory);
+        ClientConfig.loadFile(clientFile).withSite("c").writeFile(clientFile);
+        Files.writeString(hostsFile, Files.readString(hostsFile).replace("{a1:", "{a2: '127.0.0.1:1', a1:"));
+        String authority = Files.readString(directory.resolve("certificates/ca.crt"));
+
+        Files.move(directory.resolve("certificates/ca.key"), directory.resolve("offline.key"));
+        render.runJson("deploy", "render").requireError(1, "IO_ERROR", "ca.key");
+        Files.move(directory.resolve("offline.key"), directory.resolve("certificates/ca.key"));
+        render.runJson("deploy", "render").requireSuccess();
+
+        assertThat(directory.resolve("nodes/c1/ca.crt")).hasContent(authority);
+        assertThat(ClientConfig.loadFile(clientFile).site()).isEqualTo("c");
+        assertThat(ClientConfig.loadFile(clientFile).seeds().get("a")).hasSize(2);
     }
 
     private void startNodes(String... names) throws Exception {

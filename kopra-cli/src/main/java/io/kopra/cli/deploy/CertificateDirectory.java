@@ -23,7 +23,8 @@ public record CertificateDirectory(Path directory, Duration validity) {
     }
 
     private CertificateAuthority ensureAuthority() throws IOException {
-        return hasCertificate(CertificateAuthority.AUTHORITY_NAME)
+        // Without its key, loading a CA fails with the key's path.
+        return Files.exists(getFiles(CertificateAuthority.AUTHORITY_NAME).certificate())
                 ? CertificateAuthority.loadAuthority(directory)
                 : CertificateAuthority.createAuthority(directory, CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
     }

@@ -48,8 +48,19 @@ public record Deployment(Path root) {
             renderNode(node, hosts.dataDirectory().resolve(node.name()), certificates);
             seeds.computeIfAbsent(node.site(), _ -> new ArrayList<>()).add(node.address());
         }
-        new ClientConfig(hosts.nodes().getFirst().site(), seeds, certificates.ensureAdminCertificate(), Map.of())
-                .writeFile(getClientConfigFile());
+        TlsFiles adminFiles = certificates.ensureAdminCertificate();
+        if (Files.notExists(getClientConfigFile())) {
+            new ClientConfig(hosts.nodes().getFirst().site(), seeds, adminFiles, Map.of())
+                    .writeFile(getClientConfigFile());
+            return;
+        }
+        ClientConfig existing = ClientConfig.loadFile(getClientConfigFile());
+        if (!existing.seeds().equals(seeds)) {
+            String site = seeds.containsKey(existing.site())
+                    ? existing.site()
+                    : hosts.nodes().getFirst().site();
+            new ClientConfig(site, seeds, existing.tls(), existing.dialAddresses()).writeFile(getClientConfigFile());
+        }
     }
 
     private void renderNode(HostsFile.Node node, Path dataDirectory, CertificateDirectory certificates)

@@ -15,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
+import java.util.List;
 
 /** Reads and writes certificates and PKCS #8 keys. Every exception names the file. */
 public final class PemFiles {
@@ -44,11 +45,15 @@ public final class PemFiles {
     }
 
     public static void writeCertificate(Path file, byte[] encodedCertificate) throws IOException {
-        writeAtomically(file, "CERTIFICATE", encodedCertificate, "rw-r--r--");
+        writeCertificates(file, List.of(encodedCertificate));
+    }
+
+    public static void writeCertificates(Path file, List<byte[]> encodedCertificates) throws IOException {
+        writeAtomically(file, "CERTIFICATE", encodedCertificates, "rw-r--r--");
     }
 
     public static void writePrivateKey(Path file, PrivateKey key) throws IOException {
-        writeAtomically(file, "PRIVATE KEY", key.getEncoded(), "rw-------");
+        writeAtomically(file, "PRIVATE KEY", List.of(key.getEncoded()), "rw-------");
     }
 
     private static InputStream openFile(Path file, String description) throws IOException {
@@ -60,10 +65,14 @@ public final class PemFiles {
     }
 
     /** A node that reloads the file never sees a part of it, and a key is never readable by others. */
-    private static void writeAtomically(Path file, String label, byte[] content, String permissions)
+    private static void writeAtomically(Path file, String label, List<byte[]> contents, String permissions)
             throws IOException {
-        String base64 = Base64.getMimeEncoder(LINE_LENGTH, new byte[] {'\n'}).encodeToString(content);
-        String pem = "-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n";
+        StringBuilder pem = new StringBuilder();
+        for (byte[] content : contents) {
+            String base64 =
+                    Base64.getMimeEncoder(LINE_LENGTH, new byte[] {'\n'}).encodeToString(content);
+            pem.append("-----BEGIN " + label + "-----\n" + base64 + "\n-----END " + label + "-----\n");
+        }
         Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
         Path temporaryFile = Files.createTempFile(
                 directory,

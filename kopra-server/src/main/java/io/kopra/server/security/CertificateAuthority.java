@@ -1,5 +1,6 @@
 package io.kopra.server.security;
 
+import com.google.common.collect.Iterables;
 import com.google.common.net.InetAddresses;
 import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
@@ -14,6 +15,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -49,6 +51,7 @@ public final class CertificateAuthority {
     public static final String AUTHORITY_NAME = "ca";
 
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+    private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
     private static final int SERIAL_NUMBER_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -67,6 +70,12 @@ public final class CertificateAuthority {
 
     /** Creates an authority in {@code directory}, which must not hold one. */
     public static CertificateAuthority createAuthority(Path directory, Duration validity) throws IOException {
+        TlsFiles files = getTlsFiles(directory, AUTHORITY_NAME);
+        if (Files.exists(files.certificate()) && Files.notExists(files.key())) {
+            throw new IOException(
+                    "%s already exists, and a new CA would invalidate what it has signed. Delete it if it is unused"
+                            .formatted(files.certificate()));
+        }
         X500Principal subject = new X500Principal("CN=Kopra CA " + Long.toHexString(RANDOM.nextLong()));
         CertificateAuthority authority = new CertificateAuthority(directory, subject, generateKeyPair());
         authority.createFiles(
@@ -80,11 +89,35 @@ public final class CertificateAuthority {
         return authority;
     }
 
+    /** While a CA is being replaced, {@code ca.crt} has several certificates. This uses the one of {@code ca.key}. */
     public static CertificateAuthority loadAuthority(Path directory) throws IOException {
         TlsFiles files = getTlsFiles(directory, AUTHORITY_NAME);
-        X509Certificate certificate = PemFiles.readCertificates(files.certificate())[0];
-        KeyPair keys = new KeyPair(certificate.getPublicKey(), PemFiles.readPrivateKey(files.key()));
-        return new CertificateAuthority(directory, certificate.getSubjectX500Principal(), keys);
+        X509Certificate[] certificates = PemFiles.readCertificates(files.certificate());
+        PrivateKey key = PemFiles.readPrivateKey(files.key());
+        if (!key.getAlgorithm().equals("EC")) {
+            throw new IOException(
+                    "The authority in " + directory + " has an " + key.getAlgorithm() + " key, expected EC");
+        }
+        for (X509Certificate certificate : certificates) {
+            KeyPair keys = new KeyPair(certificate.getPublicKey(), key);
+            if (isMatchingPair(keys)) {
+                return new CertificateAuthority(directory, certificate.getSubjectX500Principal(), keys);
+            }
+        }
+        throw new IOException("No certificate in %s belongs to the key %s".formatted(files.certificate(), files.key()));
+    }
+
+    private static boolean isMatchingPair(KeyPair keys) {
+        try {
+            Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+            signature.initSign(keys.getPrivate());
+            byte[] signatureBytes = signature.sign();
+            signature.initVerify(keys.getPublic());
+            return signature.verify(signatureBytes);
+        } catch (GeneralSecurityException _) {
+            // The certificate has a key of another type.
+            return false;
+        }
     }
 
     /** Returns the paths that the certificate {@code name} has, or would have, in an authority's directory. */
@@ -121,7 +154,11 @@ public final class CertificateAuthority {
      */
     public TlsFiles renewCertificate(String name, Duration validity) throws IOException {
         TlsFiles files = getTlsFiles(directory, name);
-        X509Certificate certificate = PemFiles.readCertificates(files.certificate())[0];
+        List<X509Certificate> certificates = List.of(PemFiles.readCertificates(files.certificate()));
+        int index = name.equals(AUTHORITY_NAME)
+                ? Iterables.indexOf(certificates, other -> other.getPublicKey().equals(issuerKeys.getPublic()))
+                : 0;
+        X509Certificate certificate = certificates.get(index);
         try {
             certificate.verify(issuerKeys.getPublic());
             X509v3CertificateBuilder builder =
@@ -130,7 +167,12 @@ public final class CertificateAuthority {
             for (var extensionId : extensions.getExtensionOIDs()) {
                 builder.addExtension(extensions.getExtension(extensionId));
             }
-            PemFiles.writeCertificate(files.certificate(), signCertificate(builder));
+            List<byte[]> encodedCertificates = new ArrayList<>();
+            for (X509Certificate other : certificates) {
+                encodedCertificates.add(other.getEncoded());
+            }
+            encodedCertificates.set(index, signCertificate(builder));
+            PemFiles.writeCertificates(files.certificate(), encodedCertificates);
             return files;
         } catch (GeneralSecurityException e) {
             throw new IOException("Certificate " + files.certificate() + " was not issued by " + issuer, e);
@@ -208,11 +250,10 @@ public final class CertificateAuthority {
     private byte[] signCertificate(X509v3CertificateBuilder builder) throws IOException {
         PrivateKey key = issuerKeys.getPrivate();
         try {
-            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key))
+            return builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key))
                     .getEncoded();
         } catch (OperatorCreationException e) {
-            throw new IOException(
-                    "The authority in " + directory + " has an " + key.getAlgorithm() + " key, expected EC", e);
+            throw new IOException("Cannot sign with the authority in " + directory + ": " + e.getMessage(), e);
         }
     }
 

@@ -8,6 +8,8 @@ import io.kopra.client.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -113,6 +115,37 @@ class CertificateAuthorityTest {
                 .hasMessageContaining("is not an unencrypted PKCS #8 key");
         assertThatThrownBy(() -> new NodeTls(CertificateAuthority.getTlsFiles(directory, "absent")))
                 .hasMessageContaining("absent.crt does not exist");
+    }
+
+    @Test
+    void neverReplacesAnAuthorityWhoseKeyIsElsewhere() throws IOException {
+        Files.delete(directory.resolve("ca.key"));
+        String certificate = Files.readString(directory.resolve("ca.crt"));
+
+        assertThatThrownBy(() -> CertificateAuthority.createAuthority(directory, ONE_DAY))
+                .hasMessageContaining("ca.crt already exists");
+        assertThat(directory.resolve("ca.crt")).hasContent(certificate);
+    }
+
+    @Test
+    void usesTheCertificateOfItsKeyWhileItIsBeingReplaced() throws Exception {
+        Path caFile = directory.resolve("ca.crt");
+        CertificateAuthority.createAuthority(directory.resolve("new"), ONE_DAY);
+        Files.copy(directory.resolve("new/ca.key"), directory.resolve("ca.key"), StandardCopyOption.REPLACE_EXISTING);
+        assertThatThrownBy(() -> CertificateAuthority.loadAuthority(directory)).hasMessageContaining("No certificate");
+
+        Files.write(caFile, Files.readAllBytes(directory.resolve("new/ca.crt")), StandardOpenOption.APPEND);
+        X509Certificate[] authorities = PemFiles.readCertificates(caFile);
+        CertificateAuthority loaded = CertificateAuthority.loadAuthority(directory);
+        X509Certificate issued = readCertificate(loaded.issueAdminCertificate("admin", ONE_DAY));
+        loaded.renewCertificate("ca", ONE_DAY.multipliedBy(2));
+
+        issued.verify(authorities[1].getPublicKey());
+        assertThat(issued.getIssuerX500Principal()).isEqualTo(authorities[1].getSubjectX500Principal());
+        assertThat(PemFiles.readCertificates(caFile))
+                .hasSize(2)
+                .startsWith(authorities[0])
+                .doesNotContain(authorities[1]);
     }
 
     private static X509Certificate readCertificate(TlsFiles files) throws IOException {

@@ -28,6 +28,7 @@ import io.kopra.cli.command.WatchCommand;
 import io.kopra.cli.framework.CommandRunner;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -97,14 +98,14 @@ public final class Main {
         }
         int exitStatus = runCommandLine(
                 List.of(arguments),
-                new PrintStream(new FileOutputStream(FileDescriptor.out), false, StandardCharsets.UTF_8),
+                new FileOutputStream(FileDescriptor.out),
                 new PrintStream(new FileOutputStream(FileDescriptor.err), false, StandardCharsets.UTF_8));
         finished.countDown();
         System.exit(exitStatus);
     }
 
     /** Runs one command in this JVM, and returns its exit status. */
-    public static int runCommandLine(List<String> arguments, PrintStream output, PrintStream errorOutput) {
+    public static int runCommandLine(List<String> arguments, OutputStream output, PrintStream errorOutput) {
         // Reflection over every command would take much of a short command's time.
         List<Class<?>> namedCommands = COMMANDS.stream()
                 .filter(command ->

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.cli.framework.CommandError;
+import java.io.ByteArrayOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -117,5 +122,18 @@ class BadInputTest {
         Files.writeString(file, "sites:\n  a:\n    ../a1: 127.0.0.1:1\n");
         render.runJson("deploy", "render").requireError(1, "INVALID_CONFIG", "line 3", "name");
         assertThat(directory.resolve("output")).doesNotExist();
+    }
+
+    @Test
+    void failsIfItsOutputCannotBeWritten() throws IOException {
+        var errorOutput = new ByteArrayOutputStream();
+        try (var fullDevice = new FileOutputStream("/dev/full")) {
+            assertThat(Main.runCommandLine(
+                            List.of("--version"),
+                            fullDevice,
+                            new PrintStream(errorOutput, true, StandardCharsets.UTF_8)))
+                    .isEqualTo(1);
+        }
+        assertThat(errorOutput.toString(StandardCharsets.UTF_8)).contains("IO_ERROR", "standard output");
     }
 }

@@ -61,8 +61,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /**
-     * Asks a few seeds of each site, or all if those fail, and returns the first answer. A node that is cut off may have
-     * an old version.
+     * Asks a few seeds of each site, or all if those fail, and returns the first answer of a running node, or
+     * else of any. A node that is cut off may have an old version.
      */
     public CompletableFuture<ShardMap> fetchShardMap(Duration timeout) {
         List<String> firstSeeds = listSeeds(FIRST_SEEDS_PER_SITE);
@@ -83,11 +83,21 @@ public final class AdminClient implements AutoCloseable {
 
     private CompletableFuture<ShardMap> fetchFirstShardMap(List<String> addresses, Duration timeout) {
         CompletableFuture<ShardMap> firstAnswer = new CompletableFuture<>();
-        CompletableFuture<?>[] calls = addresses.stream()
-                .map(address -> fetchShardMap(address, timeout).thenAccept(firstAnswer::complete))
-                .toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.allOf(calls).exceptionally(failure -> {
-            firstAnswer.completeExceptionally(unwrapFailure(failure));
+        CompletableFuture<ShardMap> anyAnswer = new CompletableFuture<>();
+        GetShardMapRequest request =
+                GetShardMapRequest.newBuilder().setRequiresRunningNode(true).build();
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        for (String address : addresses) {
+            calls.add(fetchShardMap(address, timeout).thenAccept(anyAnswer::complete));
+            calls.add(callMethod(address, KopraGrpc.getGetShardMapMethod(), request, timeout)
+                    .thenAccept(firstAnswer::complete));
+        }
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)).exceptionally(failure -> {
+            if (anyAnswer.isDone()) {
+                firstAnswer.complete(anyAnswer.join());
+            } else {
+                firstAnswer.completeExceptionally(unwrapFailure(failure));
+            }
             return null;
         });
         return firstAnswer;
@@ -144,7 +154,8 @@ public final class AdminClient implements AutoCloseable {
             String address, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> result = new CompletableFuture<>();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        ClientCalls.asyncUnaryCall(getChannel(address).newCall(method, options), request, new StreamObserver<R>() {
+        ManagedChannel channel = getChannel(address);
+        ClientCalls.asyncUnaryCall(channel.newCall(method, options), request, new StreamObserver<R>() {
             @Override
             public void onNext(R response) {
                 result.complete(response);
@@ -152,6 +163,9 @@ public final class AdminClient implements AutoCloseable {
 
             @Override
             public void onError(Throwable failure) {
+                if (Status.fromThrowable(failure).getCode() == Status.Code.UNAUTHENTICATED) {
+                    discardChannel(address, channel);
+                }
                 result.completeExceptionally(convertStatus(address, Status.fromThrowable(failure)));
             }
 
@@ -179,6 +193,12 @@ public final class AdminClient implements AutoCloseable {
         channel = channelFactory.createChannel(address);
         channelsByAddress.put(address, channel);
         return channel;
+    }
+
+    /** The channel's certificate has expired, and the next channel uses the renewed files. */
+    private synchronized void discardChannel(String address, ManagedChannel channel) {
+        channelsByAddress.remove(address, channel);
+        channel.shutdown();
     }
 
     private KopraException convertStatus(String address, Status status) {

@@ -59,9 +59,6 @@ final class BatchStream extends FramedStream {
     /** Requests stay in the queue, where they can still be rerouted, while this much awaits the socket. */
     private static final WriteBufferWaterMark UNWRITTEN_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
 
-    /** How long after a request's timeout the node's response may still arrive. */
-    private static final long RESPONSE_GRACE_MILLIS = 500;
-
     private final String nodeDescription;
     private final FlushScheduler flushScheduler;
     private final Listener listener;
@@ -261,7 +258,8 @@ final class BatchStream extends FramedStream {
     private Request registerCopy(Operation operation, long nowNanos) {
         Request request = operation.getRequest();
         int timeoutMillis = operation.deadline.computeNodeTimeoutMillis(nowNanos, request.hasCommit());
-        operation.responseDueNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis + RESPONSE_GRACE_MILLIS);
+        operation.responseDueNanos =
+                nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis + operation.responseGraceMillis);
         trackResponseDue(operation);
         lastRequestId++;
         sentOperations.put(lastRequestId, operation);

@@ -27,6 +27,7 @@ final class ChannelFactory {
     private final EventLoopGroup eventLoops;
     private @Nullable SslContext sslContext;
     private List<Long> tlsModificationTimes = List.of();
+    private String lastWarning = "";
 
     ChannelFactory(ClientConfig config, String threadName, int threadCount) {
         this.config = config;
@@ -66,8 +67,13 @@ final class ChannelFactory {
     private void reloadTlsFiles() {
         try {
             loadTlsFilesIfChanged();
+            lastWarning = "";
         } catch (ConfigException exception) {
-            LOGGER.log(System.Logger.Level.WARNING, "Keeping the previous TLS files: " + exception.getMessage());
+            String warning = "Keeping the previous TLS files: " + exception.getMessage();
+            if (!warning.equals(lastWarning)) {
+                lastWarning = warning;
+                LOGGER.log(System.Logger.Level.WARNING, warning);
+            }
         }
     }
 
@@ -80,8 +86,8 @@ final class ChannelFactory {
                 .map(path -> path.toFile().lastModified())
                 .toList();
         if (!modificationTimes.equals(tlsModificationTimes)) {
-            tlsModificationTimes = modificationTimes;
             sslContext = tls.createClientContext();
+            tlsModificationTimes = modificationTimes;
         }
     }
 }

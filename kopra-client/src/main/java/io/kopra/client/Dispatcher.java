@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Sends each request to node after node until its {@link RetryState} finishes or its deadline passes. */
 final class Dispatcher implements NodeEndpoint.Listener {
     private static final long SHARD_MAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long RECONNECTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final String CLOSED_MESSAGE = "The client is closed";
 
     private final ClientOptions options;
@@ -74,9 +75,13 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     /** Any thread may call this. The future never fails; it completes on the event loop, or is already complete. */
     CompletableFuture<RetryState> submitRequest(Request request, Deadline deadline) {
-        Operation operation = new Operation(positions.applyKnownPosition(request), deadline);
+        return submitOperation(new Operation(positions.applyKnownPosition(request), deadline));
+    }
+
+    /** Like {@link #submitRequest}. */
+    CompletableFuture<RetryState> submitOperation(Operation operation) {
         try {
-            RequestValidator.validateRequest(request);
+            RequestValidator.validateRequest(operation.getRequest());
         } catch (KopraException exception) {
             operation.retryState.handleResponse(RetryState.createErrorResponse(exception.getError()));
             return CompletableFuture.completedFuture(operation.retryState);
@@ -84,7 +89,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
         if (isClosed()) {
             return rejectOperation(operation, ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
         }
-        if (deadline.isExpired(System.nanoTime())) {
+        if (operation.deadline.isExpired(System.nanoTime())) {
             return rejectOperation(operation, ErrorCode.UNAVAILABLE, "The timeout passed before the request was sent");
         }
         if (!changeInFlightTotals(operation, 1)) {
@@ -133,6 +138,9 @@ final class Dispatcher implements NodeEndpoint.Listener {
             operation.failedEndpoints.clear();
             throttle.handleRefusal(operation);
         } else if (step == RetryState.Step.TRY_NEXT_NODE) {
+            if (operation.failedEndpoints.isEmpty()) {
+                operation.failoverNanos = System.nanoTime();
+            }
             operation.failedEndpoints.add(endpoint);
             routeOperation(operation);
         } else {
@@ -183,7 +191,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
             return;
         }
         // Connecting to all at once measures their distance, finds the dead ones in parallel, and notices a recovery.
-        List<NodeEndpoint> endpoints = route.sortByPreference();
+        List<NodeEndpoint> endpoints = router.listCandidates(route);
         endpoints.forEach(NodeEndpoint::connectIfDue);
         if (!operation.failedEndpoints.isEmpty()) {
             // A partition may have cut the idle connections too, and a commit written to one would be undecided.
@@ -198,11 +206,16 @@ final class Dispatcher implements NodeEndpoint.Listener {
         if (suspicionCause != null) {
             operation.retryState.handleUnsentCopy(suspicionCause);
         }
-        if (operation.getRequest().hasWatch()) {
+        if (!operation.getRequest().hasWatch()) {
+            delayOperation(operation);
+        } else if (endpoints.stream()
+                .anyMatch(endpoint -> endpoint.isSuspectedOnlyBefore(operation.failoverNanos)
+                        && !operation.failedEndpoints.contains(endpoint))) {
+            // That node may serve the watch, once the connection that has just been started is open.
+            resumeOperationAfter(operation, RECONNECTION_POLL_NANOS);
+        } else {
             // A watcher must learn at once that no site can serve it.
             finishOperation(operation);
-        } else {
-            delayOperation(operation);
         }
     }
 
@@ -235,12 +248,15 @@ final class Dispatcher implements NodeEndpoint.Listener {
         return windows;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
     private void delayOperation(Operation operation) {
         operation.failedEndpoints.clear();
-        long delayNanos = Math.min(
-                Backoff.computeDelayNanos(operation.backoffCount++, ThreadLocalRandom.current()),
-                operation.deadline.getRemainingNanos(System.nanoTime()));
+        resumeOperationAfter(
+                operation, Backoff.computeDelayNanos(operation.backoffCount++, ThreadLocalRandom.current()));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+    private void resumeOperationAfter(Operation operation, long maxDelayNanos) {
+        long delayNanos = Math.min(maxDelayNanos, operation.deadline.getRemainingNanos(System.nanoTime()));
         delayedOperations.add(operation);
         eventLoop.schedule(() -> resumeOperation(operation), delayNanos, TimeUnit.NANOSECONDS);
     }

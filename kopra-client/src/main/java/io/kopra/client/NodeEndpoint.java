@@ -30,6 +30,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private static final int SILENCE_TICKS = 10;
     private static final int SLOW_CONNECT_TICKS = 15;
     private static final int CONNECT_TIMEOUT_TICKS = 50;
+    private static final int BULK_SILENCE_TICKS = 50;
     private static final int BULK_IDLE_TICKS = 100;
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -48,6 +49,9 @@ final class NodeEndpoint implements BatchStream.Listener {
     private boolean isTickScheduled;
     private int silentTickCount;
     private int bulkIdleTickCount;
+    private int bulkSilentTickCount;
+    private long suspicionNanos;
+    private boolean lacksShardMap;
     private boolean hasAnswered;
     private long connectedNanos;
     private long lastAnswerNanos;
@@ -65,6 +69,16 @@ final class NodeEndpoint implements BatchStream.Listener {
     @Nullable
     String getSuspicionCause() {
         return suspicionCause;
+    }
+
+    /** Returns whether the node is suspected only for a failure before {@code nanos}, and so may have recovered. */
+    boolean isSuspectedOnlyBefore(long nanos) {
+        return suspicionCause != null && suspicionNanos - nanos < 0;
+    }
+
+    /** Returns whether the node can neither serve a request nor send a newer shard map, as far as is known. */
+    boolean isOutOfService() {
+        return suspicionCause != null || lacksShardMap;
     }
 
     /** Returns the shortest round trip of a connection's first probe, or {@code Long.MAX_VALUE} before the first. */
@@ -113,6 +127,7 @@ final class NodeEndpoint implements BatchStream.Listener {
         if (operation.byteCount > MAX_SMALL_REQUEST_BYTES) {
             if (bulkStream == null) {
                 bulkStream = openStream(StreamKind.STREAM_KIND_CLIENT_BULK);
+                bulkSilentTickCount = 0;
             }
             bulkIdleTickCount = 0;
             stream = bulkStream;
@@ -148,6 +163,7 @@ final class NodeEndpoint implements BatchStream.Listener {
         if (stream.equals(mainStream)) {
             redirect = batch.getRedirect();
             suspicionCause = null;
+            lacksShardMap = batch.getShardMapVersion() == 0;
             lastAnswerNanos = System.nanoTime();
             if (!hasAnswered) {
                 hasAnswered = true;
@@ -173,7 +189,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             mainStream = null;
             // The end of an idle connection says little about the node at its next use.
             if (isAwaitingNode(stream)) {
-                suspicionCause = cause;
+                recordSuspicion(cause);
                 reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
             }
             hasAnswered = false;
@@ -182,6 +198,11 @@ final class NodeEndpoint implements BatchStream.Listener {
         } else if (stream.equals(bulkStream)) {
             bulkStream = null;
         }
+    }
+
+    private void recordSuspicion(String cause) {
+        suspicionCause = cause;
+        suspicionNanos = System.nanoTime();
     }
 
     private BatchStream getMainStream() {
@@ -225,6 +246,9 @@ final class NodeEndpoint implements BatchStream.Listener {
         if (bulkStream != null) {
             bulkStream.expireOperations(nowNanos);
         }
+        if (bulkStream != null) {
+            checkBulkSilence(bulkStream);
+        }
         // An idle connection is not probed and could be dead at its next use, so the rarely used one is not kept.
         if (bulkStream != null && !bulkStream.hasOperations() && ++bulkIdleTickCount >= BULK_IDLE_TICKS) {
             closeBulkStream("idle");
@@ -246,6 +270,17 @@ final class NodeEndpoint implements BatchStream.Listener {
                 || redirect.getShardCount() > 0;
     }
 
+    /** One connection can fail alone. A node answers a probe, and sends keepalives while a large frame arrives. */
+    private void checkBulkSilence(BatchStream stream) {
+        bulkSilentTickCount = stream.pollReceivedBytes() || !stream.hasOperations() ? 0 : bulkSilentTickCount + 1;
+        if (bulkSilentTickCount >= BULK_SILENCE_TICKS) {
+            stream.closeStream(
+                    "no answer on the connection for large requests for " + BULK_SILENCE_TICKS * TICK_MILLIS + " ms");
+        } else if (bulkSilentTickCount == SILENCE_TICKS && stream.isConnected()) {
+            stream.sendProbe();
+        }
+    }
+
     private void checkSilence(BatchStream stream) {
         if (stream.isConnected()) {
             if (silentTickCount >= SILENCE_TICKS) {
@@ -255,7 +290,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             }
         } else if (silentTickCount >= SLOW_CONNECT_TICKS) {
             String cause = "no connection after " + silentTickCount * TICK_MILLIS + " ms";
-            suspicionCause = stream.describeFailure(cause);
+            recordSuspicion(stream.describeFailure(cause));
             stream.releaseUnsentOperations(operation -> true, cause);
             closeBulkStream(cause);
             if (silentTickCount >= CONNECT_TIMEOUT_TICKS) {

@@ -17,6 +17,12 @@ final class Operation {
     /** The nodes that failed this request since its last backoff. */
     final List<NodeEndpoint> failedEndpoints = new ArrayList<>();
 
+    /** The time of the first of {@link #failedEndpoints}, or else of the submission. */
+    long failoverNanos = System.nanoTime();
+
+    /** How long after its timeout a copy's response may still arrive. */
+    long responseGraceMillis = 500;
+
     int backoffCount;
 
     /** The window in which the outstanding copy has a slot. */

@@ -10,8 +10,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class Router {
     private static final Comparator<NodeEndpoint> NEAREST_FIRST =
             Comparator.comparingLong(NodeEndpoint::getRoundTripNanos);
+
+    /** Keeps the clients from connecting to every node at once during an outage. */
+    private static final int FALLBACK_COUNT = 8;
+
+    private static final long FALLBACK_ROTATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /**
      * The nodes of one shard: the voters in the client's site and elsewhere, and the members that are copying it.
@@ -65,6 +73,12 @@ final class Router {
     private final String site;
     private final Function<String, NodeEndpoint> endpointFactory;
     private final Map<String, NodeEndpoint> endpointsByAddress = new HashMap<>();
+    private final List<NodeEndpoint> seedEndpoints;
+
+    /** The seeds and the members, in random order. Empty until the first shard map. */
+    private List<NodeEndpoint> fallbackEndpoints = new ArrayList<>();
+
+    private long nextRotationNanos = System.nanoTime();
     private List<Route> routesByShard;
     private @Nullable ShardMap shardMap;
 
@@ -76,6 +90,7 @@ final class Router {
                 .forEach((seedSite, addresses) ->
                         addresses.forEach(address -> addEndpoint(seedRoute, seedSite, address)));
         routesByShard = List.of(seedRoute);
+        seedEndpoints = List.copyOf(endpointsByAddress.values());
     }
 
     String getSite() {
@@ -84,6 +99,22 @@ final class Router {
 
     Route findRoute(String groupId) {
         return routesByShard.get(Shards.computeShard(groupId, routesByShard.size()));
+    }
+
+    /** Adds a few other nodes if those of {@code route} may all have been replaced. They forward, and send the new map. */
+    List<NodeEndpoint> listCandidates(Route route) {
+        List<NodeEndpoint> endpoints = route.sortByPreference();
+        if (endpoints.stream().allMatch(NodeEndpoint::isOutOfService)) {
+            if (System.nanoTime() - nextRotationNanos >= 0) {
+                nextRotationNanos = System.nanoTime() + FALLBACK_ROTATION_NANOS;
+                Collections.rotate(fallbackEndpoints, FALLBACK_COUNT);
+            }
+            endpoints.addAll(fallbackEndpoints.stream()
+                    .limit(FALLBACK_COUNT)
+                    .filter(endpoint -> !endpoints.contains(endpoint))
+                    .toList());
+        }
+        return endpoints;
     }
 
     Collection<NodeEndpoint> getEndpoints() {
@@ -122,6 +153,13 @@ final class Router {
         }
         shardMap = newMap;
         routesByShard = routes;
+        Set<NodeEndpoint> knownEndpoints = new HashSet<>(seedEndpoints);
+        membersById
+                .values()
+                .forEach(member ->
+                        knownEndpoints.add(endpointsByAddress.computeIfAbsent(member.getAddress(), endpointFactory)));
+        fallbackEndpoints = new ArrayList<>(knownEndpoints);
+        Collections.shuffle(fallbackEndpoints);
     }
 
     private void addEndpoint(Route route, String nodeSite, String address) {

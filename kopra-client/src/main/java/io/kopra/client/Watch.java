@@ -19,6 +19,12 @@ public final class Watch implements AutoCloseable {
     /** While disconnected, polls are short, so that a recovery is reported even if the group is idle. */
     private static final Duration RECOVERY_POLL_TIMEOUT = Duration.ofSeconds(2);
 
+    /**
+     * A response that is still arriving after its poll's timeout is not discarded, since the next poll would fetch it
+     * again. A connection on which nothing arrives is closed within seconds.
+     */
+    private static final Duration MAX_TRANSFER_TIME = Duration.ofHours(1);
+
     private static final Set<ErrorCode> PERMANENT_CODES = Set.of(
             ErrorCode.POSITION_TOO_OLD,
             ErrorCode.INVALID_REQUEST,
@@ -68,12 +74,13 @@ public final class Watch implements AutoCloseable {
             return;
         }
         Deadline deadline = Deadline.startTimeout(failureCount == 0 ? POLL_TIMEOUT : RECOVERY_POLL_TIMEOUT);
+        Operation poll = new Operation(
+                createPollRequest(
+                        groupId, request.toBuilder().setAfterPosition(position).build()),
+                deadline);
+        poll.responseGraceMillis = MAX_TRANSFER_TIME.toMillis();
         dispatcher
-                .submitRequest(
-                        createPollRequest(
-                                groupId,
-                                request.toBuilder().setAfterPosition(position).build()),
-                        deadline)
+                .submitOperation(poll)
                 .thenAccept(retryState -> handleResponse(retryState.getResponse()))
                 .exceptionally(failure -> {
                     completion.completeExceptionally(failure);

@@ -8,6 +8,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.StreamHello;
+import io.kopra.api.proto.StreamKind;
 import io.kopra.client.transport.FrameType;
 import io.kopra.client.transport.FramedStream;
 import io.netty.bootstrap.ServerBootstrap;
@@ -24,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -44,6 +46,12 @@ final class FakeNode implements AutoCloseable {
 
     /** Receives requests, and sends nothing. */
     volatile boolean isSilent;
+
+    /** Responses wait this long, while probes are answered. */
+    volatile long responseDelayMillis;
+
+    /** The next connection for large requests passes nothing after its hello. */
+    final AtomicBoolean dropsNextBulkStream = new AtomicBoolean();
 
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final String address;
@@ -74,16 +82,23 @@ final class FakeNode implements AutoCloseable {
     }
 
     private final class NodeStream extends FramedStream {
+        private boolean isDropped;
+
         NodeStream() {
             super(Limits.MAX_WIRE_MESSAGE_BYTES);
         }
 
         @Override
         protected void handleFrame(FrameType type, ByteBuffer payload) throws IOException {
-            if (type == FrameType.DATA) {
+            if (type == FrameType.HELLO) {
+                StreamHello hello = StreamHello.parseFrom(payload);
+                isDropped =
+                        hello.getKind() == StreamKind.STREAM_KIND_CLIENT_BULK && dropsNextBulkStream.getAndSet(false);
+                sendFrame(type, hello);
+            } else if (type != FrameType.DATA) {
+                sendFrame(type, shardMap);
+            } else if (!isDropped) {
                 executeBatch(RequestBatch.parseFrom(payload));
-            } else {
-                sendFrame(type, type == FrameType.HELLO ? StreamHello.parseFrom(payload) : shardMap);
             }
         }
 
@@ -107,6 +122,9 @@ final class FakeNode implements AutoCloseable {
             }
             if (isBroken) {
                 closeStream("scripted");
+            } else if (responseDelayMillis > 0 && answer.getResponsesCount() > 0) {
+                var unused = eventLoop.schedule(
+                        () -> sendFrame(FrameType.DATA, answer.build()), responseDelayMillis, TimeUnit.MILLISECONDS);
             } else if (!isSilent) {
                 sendFrame(FrameType.DATA, answer.build());
             }

@@ -33,6 +33,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest extends FakeClusterFixture {
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(400);
@@ -268,6 +270,41 @@ class RoutingTest extends FakeClusterFixture {
                     .returns(Consistency.AT_LEAST, ReadRequest::getConsistency)
                     .returns(position, ReadRequest::getPosition);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsToItsSeedsWhenEveryNodeOfARouteHasBeenRemoved(boolean areStopped) {
+        List<FakeNode> oldVoters = List.of(new FakeNode(), new FakeNode(), new FakeNode());
+        nodes.addAll(oldVoters);
+        setHandlers(group::executeRequest);
+        publishShardMap(1, oldVoters, 0);
+        waitUntilRoutedTo(oldVoters.get(0));
+
+        publishShardMap(2, nodes.subList(0, 3), 0);
+        for (FakeNode node : oldVoters) {
+            node.shardMap = ShardMap.getDefaultInstance();
+            node.handler = request -> createError(ErrorCode.UNAVAILABLE);
+            if (areStopped) {
+                node.close();
+            }
+        }
+
+        assertThat(commitEmptyWrite(TIMEOUT).requireCommitted().position()).isEqualTo(1);
+    }
+
+    @Test
+    void leavesADeadConnectionForLargeRequests() {
+        home.dropsNextBulkStream.set(true);
+        Writes writes = Writes.newBuilder()
+                .addMutations(Mutations.createPut(KEY.bytes(), ByteString.copyFrom(new byte[512 << 10])))
+                .build();
+
+        assertThat(client.commitWrites(GROUP, writes, TIMEOUT)
+                        .requireCommitted()
+                        .position())
+                .isEqualTo(1);
+        assertThat(home.dropsNextBulkStream).isFalse();
     }
 
     private Server startGrpcServer() throws IOException {

@@ -71,6 +71,32 @@ class WatchTest extends FakeClusterFixture {
         assertThatThrownBy(watch.getCompletion()::join).hasMessageContaining("would deadlock");
     }
 
+    @Test
+    void asksASiteThatFailedOnlyBeforeTheWatch() {
+        nodes.forEach(node -> node.isSilent = true);
+        home.isSilent = false;
+        home.handler = request -> createError(ErrorCode.POSITION_TOO_OLD);
+        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, TIMEOUT)).hasMessageContaining("POSITION_TOO_OLD");
+
+        nodes.get(2).handler = WatchTest::createNextChange;
+        nodes.get(2).isSilent = false;
+
+        assertThat(client.pollChanges(GROUP, 5, TIMEOUT).getPosition()).isEqualTo(6);
+    }
+
+    @Test
+    void recoversWithAResponseThatOutlastsItsPoll() {
+        setHandlers(request -> createError(ErrorCode.NO_MAJORITY));
+        Watch watch = client.watchGroup(GROUP, 0, listener);
+        waitUntil(() -> !events.isEmpty());
+
+        nodes.forEach(node -> node.responseDelayMillis = 3_000);
+        setHandlers(WatchTest::createNextChange);
+
+        waitUntil(() -> watch.getPosition() > 0);
+        assertThat(events).startsWith("NO_MAJORITY", "reconnected", "change 1");
+    }
+
     private static Response createNextChange(Request request) {
         long position = request.getWatch().getAfterPosition() + 1;
         return Response.newBuilder()

@@ -52,6 +52,11 @@ abstract class WriteCommand implements KopraCommand {
     }
 
     @Override
+    public boolean isCommit() {
+        return true;
+    }
+
+    @Override
     public final CommandResult runCommand(Terminal terminal) throws Exception {
         CommitRequest.Builder commit = CommitRequest.newBuilder();
         setAction(commit);

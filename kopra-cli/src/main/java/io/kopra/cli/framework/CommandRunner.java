@@ -6,9 +6,11 @@ import io.kopra.backup.storage.BackupException;
 import io.kopra.client.config.ConfigException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
@@ -33,10 +35,12 @@ public final class CommandRunner {
 
     /** Returns the exit status. */
     public static int runCommandLine(
-            CommandLine root, List<String> arguments, PrintStream output, PrintStream errorOutput) {
+            CommandLine root, List<String> arguments, OutputStream output, PrintStream errorOutput) {
         boolean isJson =
                 arguments.stream().takeWhile(argument -> !argument.equals("--")).anyMatch("--json"::equals);
-        Terminal terminal = new Terminal(output, errorOutput, isJson);
+        CheckedOutput checkedOutput = new CheckedOutput(output);
+        Terminal terminal =
+                new Terminal(new PrintStream(checkedOutput, false, StandardCharsets.UTF_8), errorOutput, isJson);
         CommandResult result;
         try {
             result = dispatchCommand(root, arguments, terminal);
@@ -44,7 +48,21 @@ public final class CommandRunner {
             result = describeFailure(failure, terminal);
         }
         terminal.printResult(result);
-        return result.exitStatus().getCode();
+        IOException outputFailure = checkedOutput.findFailure();
+        if (outputFailure == null) {
+            return result.exitStatus().getCode();
+        }
+        errorOutput.println("kopra: "
+                + new CommandError("IO_ERROR", "Cannot write standard output: " + outputFailure.getMessage()));
+        // A script would repeat a write that is reported as failed.
+        return result.exitStatus() != ExitStatus.SUCCESS || isCommit(root)
+                ? result.exitStatus().getCode()
+                : ExitStatus.FAILURE.getCode();
+    }
+
+    private static boolean isCommit(CommandLine root) {
+        return root.getParseResult().asCommandLineList().getLast().getCommand() instanceof KopraCommand command
+                && command.isCommit();
     }
 
     private static CommandResult dispatchCommand(CommandLine root, List<String> arguments, Terminal terminal)

@@ -6,4 +6,9 @@ package io.kopra.cli.framework;
  */
 public interface KopraCommand {
     CommandResult runCommand(Terminal terminal) throws Exception;
+
+    /** Returns whether the exit status is the outcome of a commit, which a failure to print it must not change. */
+    default boolean isCommit() {
+        return false;
+    }
 }

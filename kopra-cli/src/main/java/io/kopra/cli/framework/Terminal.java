@@ -26,7 +26,7 @@ public final class Terminal {
     /**
      * Prints output that cannot wait for the result. With {@code --json} it is progress.
      *
-     * @return false if the reader has closed the pipe
+     * @return false if the write has failed, or the reader has closed the pipe
      */
     public boolean printLine(String line) {
         PrintStream stream = isJson ? errorOutput : output;

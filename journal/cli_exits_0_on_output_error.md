@@ -1,0 +1,13 @@
+# cli_exits_0_on_output_error
+
+**Found by** an independent model testing the command line.
+
+**Symptom.** `kopra scan G > file` on a full disk exited with 0, so `&& kopra group delete G` could delete the only complete copy.
+
+**Cause.** `PrintStream` discards the exception, and every failure was taken for a closed pipe.
+
+**Fix.** `CheckedOutput` keeps the first failure, for every command. Unless it is a broken pipe, the command prints `IO_ERROR` and exits with 1. A write that has committed keeps its 0, or a script would repeat it.
+
+**Cost.** Java reports a broken pipe only as text. In a locale that translates it, `kopra scan | head` exits with 1, which is the safe direction.
+
+**Test.** `BadInputTest.failsIfItsOutputCannotBeWritten`.

@@ -12,11 +12,10 @@ the read, so the exception never reaches the procedure. A client's transaction i
 included: "the row is absent" is as wrong as a count. A cancellation, a restart in a child and a failed store still come first, because they
 are not outcomes of the call.
 
-**Ruled out.** The report also lists a caught exception of `putValue` for a value over 1 MiB, a long key or an invalid message. Those checks
-look only at the arguments, run before any effect, and are the same code in a client, a node and a child process, so the result cannot depend on
-where the call runs. A program may rely on catching one to store the value in another way. The totals, which depend on earlier writes, were
-already checked again at the commit.
+**The same kind, and a wrong guess.** A function that caught the exception for a value over 1 MiB committed without that put. That was first ruled
+out, because the check is the same code in a client, a node and a child, and has no effect before it throws. But `runTransaction` documents an exceeded limit as a refusal,
+and a second independent model, testing the client, reported the partial commit too. `BufferedTransaction` now keeps the first exceeded limit of any argument, and `getWrites` throws it.
 
-**Cost.** None.
+**Cost.** A program that caught such an exception to store the value in another way must check the size first.
 
-**Test.** `EvaluatorTest.refusesAProcedureThatCatchesTheReadLimit`.
+**Tests.** `EvaluatorTest.refusesAProcedureThatCatchesTheReadLimit`, `BufferedTransactionTest.staysFailedAfterACaughtLimitOfOneValue`.

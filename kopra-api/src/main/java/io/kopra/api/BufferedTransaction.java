@@ -1,6 +1,7 @@
 package io.kopra.api;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
@@ -21,6 +22,7 @@ public final class BufferedTransaction implements Transaction {
     private final List<QueueMessage> messages = new ArrayList<>();
     private long messageBytes;
     private long receiverCount;
+    private @Nullable KopraException firstExceededLimit;
 
     public BufferedTransaction(String groupId, long position, RowReader base) {
         this(groupId, () -> position, base);
@@ -45,7 +47,7 @@ public final class BufferedTransaction implements Transaction {
 
     @Override
     public @Nullable ByteString getValue(Key key) {
-        RequestValidator.validateKey(key.bytes());
+        runValidation(() -> RequestValidator.validateKey(key.bytes()));
         return rows.getValue(key.bytes());
     }
 
@@ -53,7 +55,7 @@ public final class BufferedTransaction implements Transaction {
     public List<@Nullable ByteString> getValues(List<Key> keys) {
         List<ByteString> encodedKeys = new ArrayList<>(keys.size());
         for (Key key : keys) {
-            RequestValidator.validateKey(key.bytes());
+            runValidation(() -> RequestValidator.validateKey(key.bytes()));
             encodedKeys.add(key.bytes());
         }
         return rows.getValues(encodedKeys);
@@ -61,7 +63,7 @@ public final class BufferedTransaction implements Transaction {
 
     @Override
     public QueryResult scanPage(Scan scan) {
-        RequestValidator.validateRange(scan.getRange());
+        runValidation(() -> RequestValidator.validateRange(scan.getRange()));
         return rows.scanRows(scan);
     }
 
@@ -81,14 +83,14 @@ public final class BufferedTransaction implements Transaction {
     }
 
     public void applyMutation(Mutation mutation) {
-        RequestValidator.validateMutation(mutation);
+        runValidation(() -> RequestValidator.validateMutation(mutation));
         buffer.applyMutation(mutation);
         checkTotals();
     }
 
     @Override
     public void enqueueMessage(QueueMessage message) {
-        RequestValidator.validateMessage(message);
+        runValidation(() -> RequestValidator.validateMessage(message));
         messages.add(message);
         messageBytes += message.getSerializedSize();
         receiverCount += message.getReceiverGroupIdsCount();
@@ -99,13 +101,27 @@ public final class BufferedTransaction implements Transaction {
         return !buffer.isEmpty() || !messages.isEmpty();
     }
 
-    /** Returns the net writes. Throws if their totals are past a limit, also if the caller caught that before. */
+    /** Returns the net writes. Throws if an argument or their totals were past a limit, also if the caller caught that before. */
     public Writes getWrites() {
+        if (firstExceededLimit != null) {
+            throw firstExceededLimit;
+        }
         checkTotals();
         return Writes.newBuilder()
                 .addAllMutations(buffer.getMutations())
                 .addAllMessages(messages)
                 .build();
+    }
+
+    private void runValidation(Runnable validation) {
+        try {
+            validation.run();
+        } catch (KopraException exception) {
+            if (firstExceededLimit == null && exception.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+                firstExceededLimit = exception;
+            }
+            throw exception;
+        }
     }
 
     private void checkTotals() {

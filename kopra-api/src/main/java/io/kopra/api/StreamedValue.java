@@ -57,8 +57,8 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
                     ErrorCode.INVALID_REQUEST,
                     "Upload " + uploadId + " is of another group, has expired, or is already attached");
         }
-        transaction.deleteRow(markerKey);
         deleteValue(transaction, key);
+        transaction.deleteRow(markerKey);
         transaction.putValue(key, encodeReference());
     }
 
@@ -68,7 +68,8 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
         if (value == null) {
             return;
         }
-        if (isReference(value)) {
+        // An upload that still has its marker belongs to no row.
+        if (isReference(value) && transaction.getValue(createMarkerKey(decodeReference(value).uploadId)) == null) {
             transaction.deleteRange(
                     createChunkPrefix(decodeReference(value).uploadId).getPrefixRange());
         }

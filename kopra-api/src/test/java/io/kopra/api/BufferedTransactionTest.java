@@ -50,4 +50,31 @@ class BufferedTransactionTest {
         assertThatThrownBy(() -> transaction.putValue(KEY, LARGEST_VALUE)).hasMessageContaining("Transaction size");
         assertThatThrownBy(transaction::getWrites).hasMessageContaining("limit of 16777216");
     }
+
+    @Test
+    void staysFailedAfterACaughtLimitOfOneValue() {
+        transaction.putLong(KEY, 1);
+        assertThatThrownBy(() -> transaction.putValue(KEY, LARGEST_VALUE.concat(LARGEST_VALUE)))
+                .hasMessageContaining("Value size");
+        assertThatThrownBy(transaction::getWrites).hasMessageContaining("Value size");
+    }
+
+    @Test
+    void attachingAnUploadKeepsItsChunksIfTheKeyHoldsItsReference() {
+        StreamedValue value = new StreamedValue(TransactionId.generateId(1), 1);
+        Key chunkKey = StreamedValue.createChunkPrefix(value.uploadId()).appendElements(0);
+        transaction.putValue(
+                StreamedValue.createMarkerKey(value.uploadId()),
+                value.uploadId().bytes());
+        transaction.putValue(chunkKey, ByteString.copyFromUtf8("x"));
+        transaction.putValue(KEY, value.encodeReference());
+        transaction.putValue(KEY.appendElements("draft"), value.encodeReference());
+
+        StreamedValue.deleteValue(transaction, KEY.appendElements("draft"));
+        value.attachValue(transaction, KEY);
+
+        assertThat(transaction.getValue(chunkKey)).isNotNull();
+        StreamedValue.deleteValue(transaction, KEY);
+        assertThat(transaction.getValue(chunkKey)).isNull();
+    }
 }

@@ -186,6 +186,7 @@ final class NodeInstance {
                         reactor,
                         requests,
                         monitor::getShardMap,
+                        () -> monitor.getStatus().getState() == NodeState.RUNNING,
                         monitor::getRedirect,
                         Intervals.fromTiming(config.protocol().timing()),
                         config.protocol().trustsLocalClocks(),

@@ -60,6 +60,13 @@ public final class StubServer implements AutoCloseable {
     public final PeerNetwork network;
     public final RpcServer rpcServer;
 
+    public volatile ShardMap shardMap = ShardMap.newBuilder()
+            .setClusterId(CLUSTER_ID)
+            .setVersion(SHARD_MAP_VERSION)
+            .build();
+
+    public volatile boolean isRunning = true;
+
     /** By default, responds at once with success. */
     public volatile BiConsumer<Call, Consumer<Response>> callHandler =
             (call, onResponse) -> onResponse.accept(createResponse(call).build());
@@ -98,14 +105,11 @@ public final class StubServer implements AutoCloseable {
         requests = new RequestQueue(
                 reactor, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()), () -> maxQueuedNanos);
 
-        ShardMap shardMap = ShardMap.newBuilder()
-                .setClusterId(CLUSTER_ID)
-                .setVersion(SHARD_MAP_VERSION)
-                .build();
         kopraService = new KopraService(
                 reactor,
                 requests,
                 () -> shardMap,
+                () -> isRunning,
                 Redirect::getDefaultInstance,
                 Intervals.fromTiming(Timing.DEFAULT),
                 false,

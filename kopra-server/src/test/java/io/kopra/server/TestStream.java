@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 /** A framed stream to a {@link StubServer}, on which a test sends any frame. */
 public final class TestStream extends FramedStream {
     public final BlockingQueue<ByteString> payloads = new LinkedBlockingQueue<>();
+    public volatile boolean hasKeepalive;
 
     private final CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
     private final BlockingQueue<String> closeCauses = new LinkedBlockingQueue<>();
@@ -49,7 +50,9 @@ public final class TestStream extends FramedStream {
 
     @Override
     protected void handleFrame(FrameType type, ByteBuffer payload) {
-        if (!isAccepted.complete(true)) {
+        if (type == FrameType.KEEPALIVE) {
+            hasKeepalive = true;
+        } else if (!isAccepted.complete(true)) {
             payloads.add(ByteString.copyFrom(payload));
         }
     }

@@ -13,6 +13,7 @@ import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class BatchSession implements ResponseSink.Receiver {
     private final Reactor reactor;
     private final RequestQueue requests;
     private final Supplier<ShardMap> shardMap;
+    private final BooleanSupplier isRunning;
     private final Supplier<Redirect> redirect;
     private final ClientConnection connection;
     private final Consumer<ResponseBatch> sender;
@@ -44,12 +46,14 @@ final class BatchSession implements ResponseSink.Receiver {
             Reactor reactor,
             RequestQueue requests,
             Supplier<ShardMap> shardMap,
+            BooleanSupplier isRunning,
             Supplier<Redirect> redirect,
             ClientConnection connection,
             Consumer<ResponseBatch> sender) {
         this.reactor = reactor;
         this.requests = requests;
         this.shardMap = shardMap;
+        this.isRunning = isRunning;
         this.redirect = redirect;
         this.connection = connection;
         this.sender = sender;
@@ -93,8 +97,13 @@ final class BatchSession implements ResponseSink.Receiver {
         if (clusterId.isEmpty() || clusterId.equals(ownClusterId)) {
             return null;
         }
-        return ownClusterId.isEmpty()
-                ? KopraException.createError(ErrorCode.UNAVAILABLE, "The node belongs to no cluster yet")
+        if (ownClusterId.isEmpty()) {
+            return KopraException.createError(ErrorCode.UNAVAILABLE, "The node belongs to no cluster yet");
+        }
+        // Until its peers have accepted it, the node may be the one that is wrong.
+        return !isRunning.getAsBoolean()
+                ? KopraException.createError(
+                        ErrorCode.UNAVAILABLE, "The node is starting on a disk of cluster " + ownClusterId)
                 : KopraException.createError(
                         ErrorCode.PERMISSION_DENIED,
                         "The node belongs to cluster %s, which is not the one that this client first reached. Create a new client, and discard the old cluster's positions"
@@ -145,8 +154,9 @@ final class BatchSession implements ResponseSink.Receiver {
         int index = 0;
         int totalCount = responses.size() + encodedResponses.size();
         do {
-            ResponseBatch.Builder batch =
-                    ResponseBatch.newBuilder().setShardMapVersion(shardMap.get().getVersion());
+            ResponseBatch.Builder batch = ResponseBatch.newBuilder()
+                    .setShardMapVersion(
+                            isRunning.getAsBoolean() ? shardMap.get().getVersion() : 0);
             if (redirect.get().getShardCount() > 0) {
                 batch.setRedirect(redirect.get());
             }

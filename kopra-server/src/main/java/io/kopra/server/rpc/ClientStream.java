@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -30,6 +31,7 @@ final class ClientStream extends FramedStream {
     static final long MAX_LARGE_BYTES_PER_WINDOW = 4 << 20;
 
     private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
     private static final int LARGE_RESPONSE_BYTES = 64 << 10;
 
     /** {@link ResponseSink} drops only large responses, so small ones need a limit too. */
@@ -48,6 +50,8 @@ final class ClientStream extends FramedStream {
     private @Nullable List<Runnable> heldWrites;
 
     private long countedUnfinishedBytes;
+    private boolean hasUnfinishedFrame;
+    private long keepaliveDueNanos;
     private long windowStartNanos = System.nanoTime();
     private long windowLargeBytes;
 
@@ -87,6 +91,22 @@ final class ClientStream extends FramedStream {
         String refusal = countUnfinishedBytes(isClosed() ? 0 : getUnfinishedBytes());
         if (refusal != null) {
             refuseStream(ErrorCode.OVERLOADED, refusal);
+        } else {
+            sendKeepaliveIfDue();
+        }
+    }
+
+    /** The client's probe is behind the frame that is arriving, so on a slow link it would take this node for silent. */
+    private void sendKeepaliveIfDue() {
+        long nowNanos = System.nanoTime();
+        if (isClosed() || actualReadableBytes() == 0) {
+            hasUnfinishedFrame = false;
+        } else if (!hasUnfinishedFrame) {
+            hasUnfinishedFrame = true;
+            keepaliveDueNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
+        } else if (nowNanos - keepaliveDueNanos >= 0) {
+            keepaliveDueNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
+            sendMessage(FrameType.KEEPALIVE, Empty.getDefaultInstance(), 0);
         }
     }
 

@@ -6,6 +6,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ResponseBatch;
@@ -17,9 +18,9 @@ import io.kopra.server.reactor.Reactor;
 import io.kopra.server.reactor.SystemClock;
 import io.kopra.server.security.Credential;
 import io.netty.channel.Channel;
-import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ public final class KopraService {
     private final Reactor reactor;
     private final RequestQueue requests;
     private final Supplier<ShardMap> shardMap;
+    private final BooleanSupplier isRunning;
     private final Supplier<Redirect> redirect;
     private final Intervals intervals;
     private final boolean trustsLocalClocks;
@@ -40,6 +42,7 @@ public final class KopraService {
             Reactor reactor,
             RequestQueue requests,
             Supplier<ShardMap> shardMap,
+            BooleanSupplier isRunning,
             Supplier<Redirect> redirect,
             Intervals intervals,
             boolean trustsLocalClocks,
@@ -48,6 +51,7 @@ public final class KopraService {
         this.reactor = reactor;
         this.requests = requests;
         this.shardMap = shardMap;
+        this.isRunning = isRunning;
         this.redirect = redirect;
         this.intervals = intervals;
         this.trustsLocalClocks = trustsLocalClocks;
@@ -60,7 +64,10 @@ public final class KopraService {
                         bindMethod(KopraGrpc.getExecuteMethod(), (call, _) -> new UnaryCall(call, reactor, requests)),
                         bindMethod(KopraGrpc.getWatchMethod(), (call, _) -> new WatchCall(call, reactor, requests)),
                         bindMethod(KopraGrpc.getExecuteBatchesMethod(), (call, _) -> new BatchCall(call, this)),
-                        bindMethod(KopraGrpc.getGetShardMapMethod(), ServerCalls.asyncUnaryCall(this::sendShardMap))));
+                        bindMethod(
+                                KopraGrpc.getGetShardMapMethod(),
+                                GetShardMapRequest.parser(),
+                                ServerCalls.asyncUnaryCall(this::sendShardMap))));
     }
 
     ClientConnection openConnection(Channel socket, Credential credential) {
@@ -73,7 +80,7 @@ public final class KopraService {
     }
 
     BatchSession createSession(ClientConnection connection, Consumer<ResponseBatch> sender) {
-        return new BatchSession(reactor, requests, shardMap, redirect, connection, sender);
+        return new BatchSession(reactor, requests, shardMap, isRunning, redirect, connection, sender);
     }
 
     RequestQueue getRequests() {
@@ -93,7 +100,13 @@ public final class KopraService {
         return unsentBytes.get();
     }
 
-    private void sendShardMap(InputStream unusedRequest, StreamObserver<ShardMap> responses) {
+    private void sendShardMap(GetShardMapRequest request, StreamObserver<ShardMap> responses) {
+        if (request.getRequiresRunningNode() && !isRunning.getAsBoolean()) {
+            responses.onError(Status.UNAVAILABLE
+                    .withDescription("The node is not running")
+                    .asException());
+            return;
+        }
         ShardMap map = shardMap.get();
         if (map.getVersion() == 0) {
             responses.onError(Status.UNAVAILABLE

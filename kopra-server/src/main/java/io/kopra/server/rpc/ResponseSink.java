@@ -53,7 +53,15 @@ final class ResponseSink {
         if (openReceiver == null) {
             return;
         }
-        if (response.hasError() || hasRoomFor(response.getSerializedSize())) {
+        if (response.getChangesCount() > 0
+                && System.currentTimeMillis() > connection.getCredential().getExpiryMillis()) {
+            // A watch can wait for days. The caller's next request is refused with the cause.
+            openReceiver.acceptResponse(Response.newBuilder()
+                    .setRequestId(response.getRequestId())
+                    .setError(KopraException.createError(
+                            ErrorCode.UNAVAILABLE, "The connection's certificate expired while the watch waited"))
+                    .build());
+        } else if (response.hasError() || hasRoomFor(response.getSerializedSize())) {
             openReceiver.acceptResponse(response);
             countLargeResponse(response.getSerializedSize());
         } else {

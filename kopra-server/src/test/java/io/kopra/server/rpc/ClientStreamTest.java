@@ -12,8 +12,12 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.StreamKind;
+import io.kopra.client.AdminClient;
+import io.kopra.client.ClientConfig;
 import io.kopra.client.transport.ClientProtocol;
+import io.kopra.client.transport.FrameType;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
 import io.kopra.server.Fixtures;
@@ -23,6 +27,7 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -207,6 +212,56 @@ class ClientStreamTest {
                         .awaitCloseCause())
                 .contains("version 99");
         assertThat(server.calls).isEmpty();
+    }
+
+    @Test
+    void sendsKeepalivesWhileAFrameArrives() throws Exception {
+        stream.getChannel()
+                .writeAndFlush(
+                        Unpooled.buffer().writeByte(FrameType.DATA.getCode()).writeInt(1 << 19))
+                .sync();
+
+        waitUntil("a keepalive arrives", () -> {
+            stream.getChannel().writeAndFlush(Unpooled.buffer().writeByte(0)).sync();
+            return stream.hasKeepalive;
+        });
+    }
+
+    @Test
+    void nodeThatIsNotRunningNeitherOffersItsMapNorDeniesAnotherCluster() throws Exception {
+        server.shardMap =
+                ShardMap.newBuilder().setClusterId("earlier").setVersion(7).build();
+        for (boolean isRunning : List.of(false, true)) {
+            server.isRunning = isRunning;
+            stream.sendData(
+                    createBatch(1, 1).toBuilder().setClusterId("current").build());
+            ResponseBatch batch = ResponseBatch.parseFrom(takeNext(stream.payloads));
+
+            assertThat(batch.getShardMapVersion()).isEqualTo(isRunning ? 7 : 0);
+            assertThat(batch.getResponses(0).getError().getCode())
+                    .isEqualTo(isRunning ? ErrorCode.PERMISSION_DENIED : ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void adminClientPrefersTheMapOfARunningNode() throws Exception {
+        server.shardMap =
+                ShardMap.newBuilder().setClusterId("earlier").setVersion(7).build();
+        server.isRunning = false;
+        StubServer other = new StubServer(Fixtures.findFreeAddress(), null);
+        other.shardMap =
+                ShardMap.newBuilder().setClusterId("current").setVersion(1).build();
+        Map<String, List<String>> seeds = Map.of("a", List.of(server.address, other.address));
+        try (AdminClient admin = new AdminClient(new ClientConfig("a", seeds, null, Map.of()))) {
+            // Only the node that is not running has a connection yet, so it answers first.
+            admin.fetchShardMap(server.address, Fixtures.TIMEOUT).join();
+            assertThat(admin.fetchShardMap(Fixtures.TIMEOUT).join()).isEqualTo(other.shardMap);
+
+            other.shardMap = ShardMap.getDefaultInstance();
+            assertThat(admin.fetchShardMap(Fixtures.TIMEOUT).join()).isEqualTo(server.shardMap);
+        } finally {
+            other.close();
+        }
     }
 
     private TestStream openStream(StreamKind kind) {

@@ -3,6 +3,7 @@ package io.kopra.server.security;
 import static io.kopra.server.Fixtures.takeNext;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -13,12 +14,18 @@ import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.stub.ClientCalls;
+import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.Change;
 import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.StreamKind;
+import io.kopra.client.AdminClient;
+import io.kopra.client.ClientConfig;
 import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
@@ -27,16 +34,24 @@ import io.kopra.core.proto.Call;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
+import io.kopra.server.reactor.Priority;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,6 +201,59 @@ class AccessControlTest {
         tls.reloadFiles();
 
         assertThat(getServerCertificate()).isEqualTo(PemFiles.readCertificates(nodeFiles.certificate())[0]);
+    }
+
+    @Test
+    void clientLoadsFilesThatWereUnreadableWhenTheyChanged() throws Exception {
+        server.shardMap = ShardMap.newBuilder().setVersion(1).build();
+        TlsFiles files = issueForeignCertificate();
+        TlsFiles renewed = authority.issueAdminCertificate("renewed", ONE_DAY);
+        FileTime renewalTime = FileTime.fromMillis(1_000_000);
+        try (AdminClient admin =
+                new AdminClient(new ClientConfig("a", Map.of("a", List.of(server.address)), files, Map.of()))) {
+            Files.copy(renewed.key(), files.key(), StandardCopyOption.REPLACE_EXISTING);
+            Files.setLastModifiedTime(Files.writeString(files.certificate(), "unreadable"), renewalTime);
+            assertThatThrownBy(admin.fetchShardMap(server.address, Fixtures.TIMEOUT)::join)
+                    .hasCauseInstanceOf(KopraException.class);
+
+            // Like chmod, this leaves the modification time unchanged.
+            Files.copy(renewed.certificate(), files.certificate(), StandardCopyOption.REPLACE_EXISTING);
+            Files.setLastModifiedTime(files.certificate(), renewalTime);
+
+            Fixtures.waitUntil(
+                    "the client connects",
+                    () -> admin.fetchShardMap(server.address, Fixtures.TIMEOUT)
+                            .handle((_, failure) -> failure == null)
+                            .join());
+        }
+    }
+
+    @Test
+    void expiredCertificateGetsNoChangeAndItsAdminClientConnectsAgain() throws Exception {
+        assertThat(executeRequest(openChannel(nodeFiles))).isEqualTo(Status.Code.OK);
+        BlockingQueue<Consumer<Response>> watches = new LinkedBlockingQueue<>();
+        server.callHandler = (_, onResponse) -> watches.add(onResponse);
+        TlsFiles files = authority.issueAdminCertificate("console", Duration.ofSeconds(6));
+        try (AdminClient admin =
+                new AdminClient(new ClientConfig("a", Map.of("a", List.of(server.address)), files, Map.of()))) {
+            Callable<Boolean> isAccepted = () -> admin.fetchShardMap(server.address, Fixtures.TIMEOUT)
+                    .handle((_, failure) -> failure == null)
+                    .join();
+            CompletableFuture<Response> watch = admin.callMethod(
+                    server.address, KopraGrpc.getExecuteMethod(), Request.getDefaultInstance(), Fixtures.TIMEOUT);
+            Consumer<Response> onResponse = takeNext(watches);
+            authority.renewCertificate("console", ONE_DAY);
+
+            waitUntil("the certificate expires", () -> !isAccepted.call());
+            assertThat(isAccepted.call()).isTrue();
+
+            server.reactor.submitEvent(
+                    Priority.CLIENT,
+                    () -> onResponse.accept(Response.newBuilder()
+                            .addChanges(Change.getDefaultInstance())
+                            .build()));
+            assertThat(watch.join().getError().getMessage()).contains("certificate expired");
+        }
     }
 
     private Object getServerCertificate() throws Exception {

@@ -81,6 +81,13 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
     }
 
     private PartitionIndex copyPartition(Repository repository, PartitionTask work, Partition partition) {
+        if (work.getManifest().getFormatVersion() != Repository.FORMAT_VERSION) {
+            // That command would finish the backup with a manifest that does not name its indexes.
+            throw new BackupException(
+                    "INVALID_REQUEST",
+                    "The command writes backup format version %d, but the node writes %d; use the command of the node's release"
+                            .formatted(work.getManifest().getFormatVersion(), Repository.FORMAT_VERSION));
+        }
         List<ListedGroup> groups = new PartitionLister(control).listGroups(partition, LISTING);
         ShardMap shardMap = control.getShardMap();
         PartitionIndex baseIndex = readBaseIndex(repository, work, shardMap);

@@ -6,9 +6,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
@@ -70,7 +72,7 @@ public final class DataDirectory implements Closeable {
                 .toRealPath();
         DataDirectory directory = lockDirectory(realPath);
         try {
-            if (!Files.exists(directory.getOpenPath().resolve(FORMAT_FILE))) {
+            if (!hasFile(directory.getOpenPath().resolve(FORMAT_FILE))) {
                 directory.writeCurrentFormat();
             }
             directory.finishSettingAside();
@@ -175,9 +177,19 @@ public final class DataDirectory implements Closeable {
         finishSettingAside();
     }
 
+    /** Unlike {@link Files#exists}, it does not report an I/O error as an absent file. */
+    private static boolean hasFile(Path file) throws IOException {
+        try {
+            Files.readAttributes(file, BasicFileAttributes.class);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
     private void finishSettingAside() throws IOException {
         Path dataPath = getOpenPath().resolve(DATA_DIRECTORY);
-        if (Files.exists(dataPath.resolve(REASON_FILE))) {
+        if (hasFile(dataPath.resolve(REASON_FILE))) {
             DurableFiles.deleteTree(getOpenPath().resolve(SET_ASIDE_DIRECTORY));
             Files.move(dataPath, getOpenPath().resolve(SET_ASIDE_DIRECTORY), StandardCopyOption.ATOMIC_MOVE);
         }

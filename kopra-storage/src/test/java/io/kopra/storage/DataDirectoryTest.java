@@ -65,6 +65,17 @@ class DataDirectoryTest {
         assertThat(path.resolve("set-aside/REASON")).hasContent("second reason");
     }
 
+    /** A link to itself makes {@code stat} fail with ELOOP. */
+    @Test
+    void refusesToOpenIfTheReasonFileCannotBeExamined() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(path)) {
+            directory.createWalDirectory();
+        }
+        Files.createSymbolicLink(path.resolve("data/REASON"), Path.of("REASON"));
+
+        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("REASON");
+    }
+
     @Test
     void completesInterruptedSettingAside() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {

@@ -3,6 +3,8 @@ package io.kopra.backup.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -16,7 +18,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,6 +82,32 @@ public final class ConcurrentTasks {
         Future<T> result = executor.submit(call);
         try {
             return callBlocking(result::get);
+        } finally {
+            result.cancel(true);
+        }
+    }
+
+    /**
+     * Like {@link #callOnExecutor}, but throws {@link UncheckedIOException}, which names {@code subject}, once {@code
+     * progressCount} is unchanged for {@code timeout}.
+     */
+    public static <T> T callWithProgressTimeout(
+            ExecutorService executor, Callable<T> call, AtomicLong progressCount, Duration timeout, Object subject) {
+        Future<T> result = executor.submit(call);
+        try {
+            return callBlocking(() -> {
+                while (true) {
+                    long previousCount = progressCount.get();
+                    try {
+                        return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+                    } catch (TimeoutException _) {
+                        if (progressCount.get() == previousCount) {
+                            throw new UncheckedIOException(new IOException(
+                                    "%s made no progress for %d s".formatted(subject, timeout.toSeconds())));
+                        }
+                    }
+                }
+            });
         } finally {
             result.cancel(true);
         }

@@ -22,11 +22,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -177,31 +175,16 @@ final class DirectoryStore implements ObjectStore {
     }
 
     private <T> T callFileSystem(String name, FileOperation<T> operation) {
-        AtomicBoolean hasProgressed = new AtomicBoolean();
-        Future<T> result = fileThreads.submit(() -> {
+        AtomicLong progressCount = new AtomicLong();
+        Callable<T> call = () -> {
             try {
-                return operation.call(() -> hasProgressed.set(true));
+                return operation.call(progressCount::incrementAndGet);
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }
-        });
-        try {
-            return ConcurrentTasks.callBlocking(() -> {
-                while (true) {
-                    try {
-                        return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-                    } catch (TimeoutException _) {
-                        if (!hasProgressed.getAndSet(false)) {
-                            throw new UncheckedIOException(
-                                    new IOException("%s: the file system made no progress for %d s"
-                                            .formatted(root.resolve(name), timeout.toSeconds())));
-                        }
-                    }
-                }
-            });
-        } finally {
-            result.cancel(true);
-        }
+        };
+        return ConcurrentTasks.callWithProgressTimeout(
+                fileThreads, call, progressCount, timeout, "The operation on " + root.resolve(name));
     }
 
     private void recordDirectory(String objectName) {

@@ -22,8 +22,10 @@ import io.kopra.client.KopraClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -41,6 +43,12 @@ public final class TaskExecutor {
 
     /** Each task fills a pack on the heap, which the garbage collector copies until it is full. */
     private static final int MAX_RUNNING_COPY_TASKS = 3;
+
+    /** Exceeds the time that the repository's own timeouts and retries allow for one pack. */
+    private static final Duration COPY_PROGRESS_TIMEOUT = Duration.ofMinutes(10);
+
+    /** Of all tasks, since a copy may wait for a thread or for bandwidth while others use them. */
+    private final AtomicLong progressCount = new AtomicLong();
 
     private final Semaphore copyTaskPermits = new Semaphore(MAX_RUNNING_COPY_TASKS, true);
     private final int permitCount;
@@ -110,6 +118,7 @@ public final class TaskExecutor {
 
     private void awaitBandwidth(int byteCount) {
         byteLimiter.acquire(Math.max(1, byteCount));
+        progressCount.incrementAndGet();
     }
 
     private BackupTaskResult copyGroups(CopyGroups copy, GroupClient client, Repository repository) {
@@ -121,13 +130,19 @@ public final class TaskExecutor {
             if (GroupClient.parseChunk(head).getFullSites() == 0) {
                 return BackupTaskResult.getDefaultInstance();
             }
-            return ConcurrentTasks.callOnExecutor(copyThreads, () -> {
+            Callable<BackupTaskResult> copyGroup = () -> {
                 GroupEntry entry = replicaCopier.copyGroup(listed, head.getPosition());
                 return BackupTaskResult.newBuilder()
                         .addAllGroups(Stream.ofNullable(entry == null ? clientCopier.copyGroup(listed) : entry)
                                 .toList())
                         .build();
-            });
+            };
+            return ConcurrentTasks.callWithProgressTimeout(
+                    copyThreads,
+                    copyGroup,
+                    progressCount,
+                    COPY_PROGRESS_TIMEOUT.plus(client.timeout()),
+                    "The copy of group " + listed.getGroupId());
         });
         packs.flushPack();
         return result.toBuilder()

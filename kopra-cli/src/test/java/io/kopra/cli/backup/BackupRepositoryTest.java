@@ -27,6 +27,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.backup.BackupCreator;
 import io.kopra.backup.BackupVerifier;
 import io.kopra.backup.ClusterControl;
+import io.kopra.backup.PartitionExecutor;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupDeleter;
@@ -34,6 +35,7 @@ import io.kopra.backup.repository.CutLease;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.storage.ObjectStore;
+import io.kopra.backup.storage.ZipStore;
 import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
@@ -337,6 +339,42 @@ class BackupRepositoryTest {
 
         cluster.runOffline(0, "verify", repository);
         assertThat(root.resolve("packs/README")).exists();
+    }
+
+    /** The file has the objects of a repository, and release 0.2.0 wrote it. Its group has one row. */
+    @Test
+    void backupOfFormat2IsRestoredAndOutlivesTheDeleteOfANewerOne() throws Exception {
+        Path file = Path.of(
+                requireNonNull(getClass().getResource("format-2.backup")).toURI());
+        cluster.runOffline(0, "verify", file.toString());
+        try (ZipStore source = ZipStore.openFile(file);
+                Repository target = openRepository()) {
+            Stream.of("started", "packs", "indexes", "finished")
+                    .flatMap(directoryName -> source.listNames(directoryName).stream())
+                    .forEach(name -> target.store()
+                            .putObject(name, ByteString.copyFrom(requireNonNull(source.readObject(name)))));
+        }
+
+        cluster.runOffline(0, "delete", repository, formatIdOption(cluster.runBackupCommand(0, "create", repository)));
+        JsonObject old = cluster.runOffline(0, "verify", repository);
+        cluster.runBackupCommand(0, "restore", repository, "--group=g");
+
+        assertThat(readRows("g")).map(row -> row.getValue().toStringUtf8()).containsExactly("2");
+        cluster.runOffline(0, "delete", repository, formatIdOption(old));
+        assertThat(listFiles(root)).isEmpty();
+    }
+
+    @Test
+    void commandOfFormat2IsRefused() throws IOException {
+        try (AdminClient admin = openAdminClient();
+                Repository target = openRepository()) {
+            PartitionExecutor executor = new PartitionExecutor(createControl(admin), createLocalRunner(target));
+            BackupTask.Builder task = BackupTask.newBuilder();
+            task.getCopyPartitionBuilder().setEndShard(1).getManifestBuilder().setFormatVersion(2);
+
+            assertThatThrownBy(() -> executor.executeTask(task.build(), () -> target))
+                    .hasMessageContaining("format version 2");
+        }
     }
 
     @Test

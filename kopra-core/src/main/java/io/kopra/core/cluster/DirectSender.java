@@ -13,7 +13,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 
 /**
- * Sends maps and handshakes to whichever node has an address, in any state of either end.
+ * Sends handshakes to whichever node has an address, in any state of either end.
  *
  * @param memberId {@link ShardRecords#NO_MEMBER} on an empty node
  */
@@ -45,10 +45,6 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
         sendFrame(
                 request.getSenderAddress(),
                 addHandshake(frame, Handshake.newBuilder().setProgressReport(report)));
-    }
-
-    public void sendShardMap(String address, ShardMap shardMap) {
-        sendFrame(address, createFrame(shardMap).setShardMap(shardMap.toByteString()));
     }
 
     private Frame.Builder createFrame(ShardMap shardMap) {

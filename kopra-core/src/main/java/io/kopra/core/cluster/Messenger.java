@@ -2,10 +2,13 @@ package io.kopra.core.cluster;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.PeerRecord;
+import io.kopra.core.proto.PeerRecordOrBuilder;
 import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
@@ -21,7 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +66,7 @@ public final class Messenger {
     private final Topology topology;
     private final Supplier<Frame.Builder> headerFactory;
     private final LongSupplier syncedSequence;
-    private final IntToLongFunction admittedRunId;
+    private final IntFunction<PeerRecordOrBuilder> peerProgress;
     private final Map<Lane, Map<Integer, Channel>> channels = new EnumMap<>(Lane.class);
     private final List<Channel> queuedChannels = new ArrayList<>();
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
@@ -75,19 +78,19 @@ public final class Messenger {
     /**
      * @param headerFactory returns a frame with the fields that describe the sender
      * @param syncedSequence read when a frame is sent, so that it covers every vote in the frame
-     * @param admittedRunId returns {@link Frame#getReceiverRunId} for the member id of a peer
+     * @param peerProgress returns the admitted incarnation and its progress for the member id of a peer
      */
     public Messenger(
             NodeRuntime runtime,
             Topology topology,
             Supplier<Frame.Builder> headerFactory,
             LongSupplier syncedSequence,
-            IntToLongFunction admittedRunId) {
+            IntFunction<PeerRecordOrBuilder> peerProgress) {
         this.runtime = runtime;
         this.topology = topology;
         this.headerFactory = headerFactory;
         this.syncedSequence = syncedSequence;
-        this.admittedRunId = admittedRunId;
+        this.peerProgress = peerProgress;
         for (Lane lane : Lane.values()) {
             channels.put(lane, new HashMap<>());
         }
@@ -233,9 +236,12 @@ public final class Messenger {
             frame.setShardMap(topology.getEncodedShardMap());
         }
         Peer relay = findRelay(channel.memberId);
+        PeerRecordOrBuilder progress = topology.findPeer(channel.memberId) == null
+                ? PeerRecord.getDefaultInstance()
+                : peerProgress.apply(channel.memberId);
         frame.setReceiverMemberId(channel.memberId)
-                .setReceiverRunId(
-                        topology.findPeer(channel.memberId) == null ? 0 : admittedRunId.applyAsLong(channel.memberId))
+                .setReceiverRunId(progress.getRunId())
+                .setReceiverSyncedSequence(progress.getSyncedSequence())
                 .setReplicaMessages(replicaMessages)
                 .setBatchNotices(batchNotices)
                 .setIsBulk(channel.lane == Lane.BULK)
@@ -281,6 +287,19 @@ public final class Messenger {
             }
             runtime.environment().network().sendFrame(frame.getSenderAddress(), Lane.CONTROL, reply.build());
         }
+    }
+
+    /** Sends {@code message} at once, to a node that need not be a member. */
+    public void sendToAddress(String address, NodeMessage message) {
+        Frame.Builder frame = headerFactory.get().addNodeMessages(message);
+        runtime.environment().network().sendFrame(address, Lane.CONTROL, frame.build());
+    }
+
+    /** Sends {@code shardMap}, which this node need not have adopted, to whichever node has {@code address}. */
+    public void sendShardMap(String address, ShardMap shardMap) {
+        Frame.Builder frame =
+                headerFactory.get().setShardMapVersion(shardMap.getVersion()).setShardMap(shardMap.toByteString());
+        runtime.environment().network().sendFrame(address, Lane.CONTROL, frame.build());
     }
 
     /** Passes on a frame that another node could not deliver itself. */

@@ -4,6 +4,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
+import io.kopra.core.proto.PeerRecordOrBuilder;
 import io.kopra.core.replica.BatchWriter;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +31,11 @@ public final class PeerRecords {
 
     public PeerRecord getRecord(int memberId) {
         return getBuilder(memberId).build();
+    }
+
+    /** Like {@link #getRecord}, with no copy. */
+    public PeerRecordOrBuilder getRecordView(int memberId) {
+        return getBuilder(memberId);
     }
 
     PeerRecord getDurableRecord(int memberId) {

@@ -16,7 +16,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Writes;
-import io.kopra.core.cluster.DirectSender;
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.model.ShardRecords;
@@ -40,15 +40,15 @@ final class MapStore {
     private final Topology topology;
     private final BatchWriter batches;
     private final Membership.Host host;
-    private final DirectSender sender;
+    private final Messenger messenger;
     private long minTransactionMillis;
 
-    MapStore(NodeRuntime runtime, Topology topology, BatchWriter batches, Membership.Host host) {
+    MapStore(NodeRuntime runtime, Topology topology, Messenger messenger, BatchWriter batches, Membership.Host host) {
         this.runtime = runtime;
         this.topology = topology;
         this.batches = batches;
         this.host = host;
-        sender = new DirectSender(runtime, topology.getMemberId());
+        this.messenger = messenger;
     }
 
     /**
@@ -181,10 +181,10 @@ final class MapStore {
                 .distinct()
                 .filter(address -> !address.equals(runtime.settings().address()))
                 .forEach(address -> {
-                    sender.sendShardMap(address, shardMap);
+                    messenger.sendShardMap(address, shardMap);
                     if (isRemoved) {
                         // A node answers an older map with its own, which this member then adopts.
-                        sender.sendShardMap(address, previous);
+                        messenger.sendShardMap(address, previous);
                     }
                 });
     }

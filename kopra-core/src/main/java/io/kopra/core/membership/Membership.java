@@ -88,7 +88,7 @@ public final class Membership {
         this.messenger = messenger;
         this.batches = batches;
         this.terms = terms;
-        MapStore store = new MapStore(runtime, topology, batches, host);
+        MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
         copier = new ShardCopier(
                 runtime,

@@ -86,7 +86,7 @@ final class RunningNode implements Membership.Host {
         int incarnation = nodeRecord.getIncarnation();
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
         messenger = new Messenger(
-                runtime, topology, this::createFrame, batches::getSyncedVoteSequence, peerRecords::getRunId);
+                runtime, topology, this::createFrame, batches::getSyncedVoteSequence, peerRecords::getRecordView);
         detector = new FailureDetector(
                 runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
         replicas = new ReplicaCache(runtime, topology, batches, recovered, nodeRecord.getIncarnation());
@@ -277,7 +277,7 @@ final class RunningNode implements Membership.Host {
             return;
         }
         ShardMap newerMap = AttachedMaps.findNewerMap(frame, getShardMap());
-        if (newerMap != null) {
+        if (newerMap != null && rollbackGuard.admitShardMap(frame)) {
             adoptShardMap(newerMap);
         }
         if (frame.getShardMapVersion() != getShardMap().getVersion()) {

@@ -1,6 +1,7 @@
 package io.kopra.server.peer;
 
 import com.google.protobuf.Empty;
+import io.kopra.api.proto.StreamHello;
 import io.kopra.client.transport.FrameType;
 import io.kopra.client.transport.FramedStream;
 import io.kopra.core.environment.Lane;
@@ -48,7 +49,7 @@ final class PeerConnection extends FramedStream {
         Listener NONE = new Listener() {};
 
         /** The called node has accepted the connection. */
-        default void handleOpen(PeerConnection connection) {}
+        default void handleOpen(PeerConnection connection, long peerProcessId) {}
 
         default void handleWritable() {}
 
@@ -95,7 +96,7 @@ final class PeerConnection extends FramedStream {
         Objects.requireNonNull(credential, "The called node sent a frame before the hello")
                 .requireRole(Role.NODE, "A frame");
         if (type == FrameType.HELLO) {
-            listener.handleOpen(this);
+            listener.handleOpen(this, StreamHello.parseFrom(payload).getProcessId());
         } else if (type == FrameType.DATA) {
             int byteCount = payload.remaining();
             counters.receivedFrames.increment();

@@ -1,6 +1,7 @@
 package io.kopra.server.peer;
 
 import io.kopra.api.proto.StreamHello;
+import io.kopra.client.transport.FramedStream;
 import io.kopra.client.transport.StreamDialer;
 import io.kopra.core.environment.Lane;
 import io.kopra.server.security.Credential;
@@ -27,7 +28,7 @@ public record PeerDialer(String ownAddress, @Nullable NodeTls tls, Map<String, S
     }
 
     /** Calls {@code listener} or closes {@code connection}, on {@code handshakeThread}. */
-    void connectPeer(PeerConnection connection, String address, EventLoop handshakeThread, ConnectListener listener) {
+    void connectPeer(FramedStream connection, String address, EventLoop handshakeThread, ConnectListener listener) {
         NodeTls.Contexts contexts = tls == null ? null : tls.getContexts();
         new StreamDialer(handshakeThread, contexts == null ? null : contexts.client(), CONNECT_TIMEOUT_MILLIS)
                 .connectStream(connection, address, dialAddresses.getOrDefault(address, address), () -> {
@@ -50,9 +51,11 @@ public record PeerDialer(String ownAddress, @Nullable NodeTls tls, Map<String, S
      * Two peers share one live connection, so that TCP's acknowledgements travel with frames and need no packets of their
      * own. The one with the lower address opens it (journal/peer-connections.md).
      */
-    StreamHello createHello(String address, Lane lane) {
+    StreamHello createHello(String address, Lane lane, long processId) {
         boolean isShared = lane == Lane.LIVE && ownAddress.compareTo(address) < 0;
         return PeerProtocol.createHello(lane)
+                .setCallerAddress(ownAddress)
+                .setProcessId(processId)
                 .setReturnAddress(isShared ? ownAddress : "")
                 .build();
     }

@@ -240,7 +240,8 @@ final class PeerLink {
         }
 
         @Override
-        public void handleOpen(PeerConnection openedConnection) {
+        public void handleOpen(PeerConnection openedConnection, long peerProcessId) {
+            network.getVerifier().recordOwner(address, peerProcessId);
             PeerConnection replacedConnection = dialedConnection;
             hasOpened = true;
             isDialing = false;

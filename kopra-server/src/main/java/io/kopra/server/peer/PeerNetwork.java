@@ -36,6 +36,7 @@ public final class PeerNetwork implements Network {
     private final Reactor reactor;
     private final IoThreads ioThreads;
     private final PeerDialer dialer;
+    private final AddressVerifier verifier;
     private final FrameReceiver receiver;
     private final TrafficCounters counters;
     private final Map<LinkId, PeerLink> links = new HashMap<>();
@@ -48,6 +49,7 @@ public final class PeerNetwork implements Network {
         this.reactor = reactor;
         this.ioThreads = ioThreads;
         this.dialer = dialer;
+        verifier = new AddressVerifier(dialer);
         this.receiver = receiver;
         this.counters = counters;
     }
@@ -81,9 +83,23 @@ public final class PeerNetwork implements Network {
         }
         PeerConnection connection = createConnection(lane);
         channel.pipeline().addLast(connection);
-        IoThreads.moveChannel(channel, chooseThread(lane), () -> {
+        verifier.verifyCaller(hello, channel.eventLoop(), refusal -> {
+            if (refusal != null) {
+                connection.refuseStream(ErrorCode.PERMISSION_DENIED, refusal);
+            } else if (!connection.isClosed()) {
+                openConnection(connection, credential, lane, hello);
+            }
+        });
+    }
+
+    private void openConnection(PeerConnection connection, Credential credential, Lane lane, StreamHello hello) {
+        IoThreads.moveChannel(connection.getChannel(), chooseThread(lane), () -> {
             connection.startReading(credential);
-            connection.sendFrame(FrameType.HELLO, PeerProtocol.createHello(lane).build());
+            connection.sendFrame(
+                    FrameType.HELLO,
+                    PeerProtocol.createHello(lane)
+                            .setProcessId(verifier.getProcessId())
+                            .build());
             if (lane == Lane.LIVE && !hello.getReturnAddress().isEmpty()) {
                 reactor.dispatchEvent(
                         Priority.CONTROL,
@@ -108,7 +124,7 @@ public final class PeerNetwork implements Network {
         recentlyUsedLinks.clear();
     }
 
-    /** A link calls this and the next three methods on its own thread. */
+    /** A link calls this and the next four methods on its own thread. */
     PeerConnection createConnection(Lane lane) {
         return new PeerConnection(lane, reactor, receiver, counters);
     }
@@ -118,7 +134,11 @@ public final class PeerNetwork implements Network {
     }
 
     StreamHello createHello(String address, Lane lane) {
-        return dialer.createHello(address, lane);
+        return dialer.createHello(address, lane, verifier.getProcessId());
+    }
+
+    AddressVerifier getVerifier() {
+        return verifier;
     }
 
     boolean isStopped() {

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
     /** Is never resolved: the dial addresses map it to the receiver's port. */
@@ -130,7 +132,7 @@ class PeerNetworkTest {
             return getTotal(sender, "failed_peer_connections") >= 3;
         });
 
-        receiver = new StubServer(receiver.address, tls::getServerContext);
+        restartReceiver(false);
 
         waitUntil("a frame arrives", () -> {
             sendFrame(Lane.CONTROL, createFrame(3).build());
@@ -154,11 +156,7 @@ class PeerNetworkTest {
     @Test
     void returnsFramesOnTheLiveStreamOfALowerAddress() throws Exception {
         openLiveStream();
-        // No connection to the sender can be opened from here on.
-        CountDownLatch released = new CountDownLatch(1);
-        sender.ioThreads.getHandshakeThread().execute(() -> {
-            var _ = Uninterruptibles.awaitUninterruptibly(released, Duration.ofMinutes(1));
-        });
+        CountDownLatch released = blockSenderHandshakes();
         Frame paddedFrame = createPaddedFrame(100 << 10);
 
         // Several times the flow control limits, in steps that stay below the limit of the queue.
@@ -178,16 +176,46 @@ class PeerNetworkTest {
     @Test
     void returnsFramesFromALiveThread() throws Exception {
         receiver.close();
-        receiver = new StubServer(
-                receiver.address,
-                tls::getServerContext,
-                new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, "")),
-                true);
+        restartReceiver(true);
         openLiveStream();
+        CountDownLatch released = blockSenderHandshakes();
 
         returnFrame(createFrame(7).build());
 
         assertThat(takeNext(sender.frames).getSyncedSequence()).isEqualTo(7);
+        released.countDown();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesACopyOfAPeerWhetherOrNotTheOriginalRuns(boolean isOriginalStopped) throws Exception {
+        openLiveStream();
+        if (isOriginalStopped) {
+            sender.close();
+        }
+        PeerDialer dialer = new PeerDialer(SENDER_ADDRESS, tls, Map.of(PEER_ADDRESS, receiver.address));
+
+        try (StubServer copy = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext, dialer, false)) {
+            for (Lane lane : Lane.values()) {
+                copy.reactor.submitEvent(
+                        Priority.LIVE,
+                        () -> copy.network.sendFrame(
+                                PEER_ADDRESS, lane, createFrame(1).build()));
+            }
+            waitUntil(
+                    "each frame is dropped or delivered",
+                    () -> getTotal(copy, "dropped_frames") + receiver.frames.size() == Lane.values().length);
+            if (isOriginalStopped) {
+                startSender(sender.address);
+            }
+            assertThat(receiver.frames).isEmpty();
+
+            waitUntil("a frame returns to the original", () -> {
+                returnFrame(createFrame(2).build());
+                return !sender.frames.isEmpty();
+            });
+            assertThat(copy.frames).isEmpty();
+        }
     }
 
     @Test
@@ -277,6 +305,20 @@ class PeerNetworkTest {
                 receiver.openChannel(tls.getContexts().client()), method, CallOptions.DEFAULT);
 
         assertThatThrownBy(stream::read).hasMessageContainingAll("FAILED_PRECONDITION", "peer protocol version 1");
+    }
+
+    private void restartReceiver(boolean hasLiveThread) throws IOException {
+        PeerDialer dialer = new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, sender.address));
+        receiver = new StubServer(receiver.address, tls::getServerContext, dialer, hasLiveThread);
+    }
+
+    /** No connection to the sender can be opened until the returned latch is counted down. */
+    private CountDownLatch blockSenderHandshakes() {
+        CountDownLatch released = new CountDownLatch(1);
+        sender.ioThreads.getHandshakeThread().execute(() -> {
+            var _ = Uninterruptibles.awaitUninterruptibly(released, Duration.ofMinutes(1));
+        });
+        return released;
     }
 
     private TestStream openStream(int version) {

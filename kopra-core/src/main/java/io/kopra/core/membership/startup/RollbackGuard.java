@@ -22,6 +22,8 @@ import java.util.function.IntConsumer;
  * ignores that peer's earlier incarnations, so it counts no vote that the report does not cover. It also ignores the new
  * incarnation, and keeps its record, until the peer has confirmed that its disk holds that record's progress. So a
  * rolled-back peer cannot reuse a WAL sequence that this node's cursors have passed.
+ *
+ * <p>A process that this node has not admitted may belong to a copy of the cluster, so its reports and maps do not count.
  */
 public final class RollbackGuard {
     /** Only a process that is alive after the query of {@code runId} can return {@code nonce}; a delayed frame cannot. */
@@ -86,10 +88,56 @@ public final class RollbackGuard {
         String loss =
                 Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         if (loss != null) {
-            runtime.environment().dataLossHandler().accept(loss);
+            if (isFromAdmittedRun(frame) || answersOwnQuery(report)) {
+                reportLoss(loss);
+            }
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {
-            confirmProgress(frame.getSenderMemberId(), report);
+            answerReport(frame, report);
         }
+    }
+
+    private void answerReport(Frame frame, ProgressReport report) {
+        if (topology.findMember(frame.getSenderMemberId()) != null) {
+            confirmProgress(frame.getSenderMemberId(), report);
+        } else {
+            // A removed member must admit this node before it takes the map that says so.
+            messenger.sendToAddress(
+                    frame.getSenderAddress(),
+                    NodeMessage.newBuilder()
+                            .setHandshake(Handshake.newBuilder().setConfirmedProgress(report))
+                            .build());
+        }
+    }
+
+    /** A resync makes up for lost votes, but a node with a disk proof has voted without one. */
+    private void reportLoss(String loss) {
+        String risk = ". This node may have voted since, so acknowledged commits may be lost";
+        runtime.environment().dataLossHandler().accept(nodeRecord.hasResyncBaseline() ? loss : loss + risk);
+    }
+
+    private boolean isFromAdmittedRun(Frame frame) {
+        return frame.getSenderRunId() != 0 && frame.getSenderRunId() == peerRecords.getRunId(frame.getSenderMemberId());
+    }
+
+    private boolean answersOwnQuery(ProgressReport report) {
+        return report.getQuery().getRunId() == getRunId();
+    }
+
+    private long getRunId() {
+        return nodeRecord.getRunsList().getLast().getRunId();
+    }
+
+    /** Returns whether the newer map in {@code frame} counts. If not, asks the sender for a confirmation. */
+    public boolean admitShardMap(Frame frame) {
+        if (frame.getSenderRunId() == 0) {
+            return frame.getNodeMessagesList().stream()
+                    .anyMatch(message -> answersOwnQuery(message.getHandshake().getProgressReport()));
+        }
+        if (isFromAdmittedRun(frame) || peerRecords.getRunId(frame.getSenderMemberId()) == 0) {
+            return true;
+        }
+        requestConfirmation(frame.getSenderMemberId());
+        return false;
     }
 
     private void handleConfirmation(Frame frame, ProgressReport confirmed) {
@@ -103,11 +151,22 @@ public final class RollbackGuard {
     /** Records the progress of a peer, and returns whether its frame counts. If not, asks it for a confirmation. */
     public boolean admitFrame(Frame frame) {
         int memberId = frame.getSenderMemberId();
+        if (frame.getReceiverRunId() == getRunId() && frame.getReceiverSyncedSequence() > batches.getSyncedSequence()) {
+            // Only a snapshot that includes this process's memory takes one incarnation back.
+            reportLoss("The node at %s has seen this process sync WAL batch %d, but it has synced only batch %d"
+                    .formatted(
+                            frame.getSenderAddress(), frame.getReceiverSyncedSequence(), batches.getSyncedSequence()));
+            return false;
+        }
         if (!challengesByMemberId.containsKey(memberId) && peerRecords.tryNoteProgress(frame)) {
             return true;
         }
-        sendHandshake(memberId, Handshake.newBuilder().setProgressReport(createReport(memberId)));
+        requestConfirmation(memberId);
         return false;
+    }
+
+    private void requestConfirmation(int memberId) {
+        sendHandshake(memberId, Handshake.newBuilder().setProgressReport(createReport(memberId)));
     }
 
     private ProgressReport.Builder createReport(int memberId) {
@@ -115,7 +174,7 @@ public final class RollbackGuard {
         return ProgressReport.newBuilder()
                 .setRecord(peerRecords.getRecord(memberId))
                 .setNonce(challenge == null ? 0 : challenge.nonce())
-                .setSenderRunId(nodeRecord.getRunsList().getLast().getRunId())
+                .setSenderRunId(getRunId())
                 .setIsDiskVerified(topology.isDiskVerified());
     }
 

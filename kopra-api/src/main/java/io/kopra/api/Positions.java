@@ -13,6 +13,19 @@ public final class Positions {
 
     private Positions() {}
 
+    /** Returns the offset of a new cluster. No group commits once per microsecond, so an earlier cluster lies below it. */
+    public static long chooseInitialOffset(long wallMillis) {
+        return TimeUnit.MILLISECONDS.toMicros(wallMillis);
+    }
+
+    /**
+     * Returns what a jump adds to {@link #MIN_JUMP}, so that two jumps from one restored copy reach different positions.
+     * It is the time in whole seconds, as microseconds, modulo that step.
+     */
+    public static long chooseExtraJump(long wallMillis) {
+        return Math.floorMod(TimeUnit.SECONDS.toMicros(TimeUnit.MILLISECONDS.toSeconds(wallMillis)), MIN_JUMP);
+    }
+
     /**
      * Returns the {@code min_position} of a restore into another cluster. No group commits once per microsecond, so the
      * time also separates two clusters that restore the same backup.

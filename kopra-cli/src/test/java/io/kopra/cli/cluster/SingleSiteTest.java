@@ -2,6 +2,7 @@ package io.kopra.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
@@ -29,6 +30,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +72,10 @@ class SingleSiteTest {
         JsonObject write = client.runJson("put", "text", "clé", value).requireSuccess();
 
         assertThat(write.get("outcome").getAsString()).isEqualTo("committed");
-        assertThat(write.get("position").getAsLong()).isEqualTo(1);
+        long position = write.get("position").getAsLong();
+        // The positions of a new cluster lie above those of any earlier one.
+        assertThat(Instant.EPOCH.plus(position, ChronoUnit.MICROS))
+                .isCloseTo(Instant.now(), within(1, ChronoUnit.DAYS));
         assertThat(client.runJson("get", "text", "clé")
                         .requireSuccess()
                         .get("value")
@@ -77,7 +83,8 @@ class SingleSiteTest {
                 .isEqualTo(value);
         assertThat(client.runText("get", "text", "clé").text()).endsWith("\\x0a\\x1b[0m\n");
         client.runJson("delete", "text", "clé").requireSuccess();
-        assertThat(client.runJson("get", "text", "clé").text()).isEqualTo("{\"position\":2,\"value\":null}\n");
+        assertThat(client.runJson("get", "text", "clé").text())
+                .isEqualTo("{\"position\":" + (position + 1) + ",\"value\":null}\n");
     }
 
     @Test
@@ -181,13 +188,17 @@ class SingleSiteTest {
     void scansRangesAndBinaryRows() {
         Stream.of("a1", "a2", "a3", "b1")
                 .forEach(key -> client.runJson("put", "scan", key, "v").requireSuccess());
-        client.runJson("put", "scan", "ff", "fe00", "--hex").requireSuccess();
+        long position = client.runJson("put", "scan", "ff", "fe00", "--hex")
+                .requireSuccess()
+                .get("position")
+                .getAsLong();
 
         assertThat(client.runText("scan", "scan", "--prefix", "a", "--after", "a1")
                         .text())
                 .isEqualTo("a2\tv\na3\tv\n");
         assertThat(client.runJson("scan", "scan", "--limit", 1).text())
-                .isEqualTo("{\"position\":5,\"rows\":[{\"key\":\"a1\",\"value\":\"v\"}],\"has_more\":true}\n");
+                .isEqualTo("{\"position\":" + position
+                        + ",\"rows\":[{\"key\":\"a1\",\"value\":\"v\"}],\"has_more\":true}\n");
         assertThat(client.runJson("scan", "scan", "--after", "b1").text()).contains("\"value_hex\":\"fe00\"");
     }
 

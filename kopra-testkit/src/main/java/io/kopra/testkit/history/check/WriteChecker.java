@@ -41,7 +41,10 @@ record WriteChecker(List<History> histories, Map<Integer, FinalList> lists, Viol
             violations.addViolation(Guarantee.SERIAL_ORDER, "The final list has %s at index %d", write, index);
         }
         Long basePosition = write.basePosition();
-        if (write.isCommitted() && basePosition != null && write.result().position() != basePosition + 1) {
+        // Position 0 is the empty group under every offset, so the commit after it is the first append.
+        if (write.isCommitted()
+                && basePosition != null
+                && (basePosition == 0 ? index != 1 : write.result().position() != basePosition + 1)) {
             violations.addViolation(Guarantee.BASE_POSITION, "%s did not commit directly after its base", write);
         }
     }

@@ -3,6 +3,7 @@ package io.kopra.core.replica;
 import com.google.common.primitives.Ints;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.TermRange;
 import io.kopra.core.proto.TermTable;
@@ -92,7 +93,10 @@ public final class ShardTerms {
         }
     }
 
-    /** Adopts the higher terms of {@code otherTable} for the shards of this node. Returns whether there was one. */
+    /**
+     * Adopts the higher terms of {@code otherTable} for the shards of this node, also those that a joining member copies
+     * from it. Returns whether there was one.
+     */
     public boolean mergeTerms(TermTable otherTable) {
         if (!otherTable.equals(table)) {
             raiseTerms(otherTable, false);
@@ -116,7 +120,9 @@ public final class ShardTerms {
     private void raiseTerms(TermTable otherTable, boolean includesOtherShards) {
         for (TermRange range : otherTable.getRangesList()) {
             for (int shard = range.getFirstShard(); shard < range.getFirstShard() + range.getShardCount(); shard++) {
-                if (includesOtherShards || topology.findVoters(shard) != null) {
+                if (includesOtherShards
+                        || ShardRecords.isStoredBy(
+                                topology.getShardMap().getShards(shard), topology.getSite(), topology.getMemberId())) {
                     for (int originSite = 0; originSite < range.getTermsCount(); originSite++) {
                         raiseTerm(shard, originSite, range.getTerms(originSite));
                     }

@@ -1,14 +1,22 @@
 package io.kopra.testkit.simulation.fault;
 
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.Route;
 import io.kopra.core.proto.TermTable;
+import io.kopra.core.replica.ShardTerms;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.cluster.Transmission;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A second failure in the middle of a takeover or a hand-back. Faults at random times seldom hit that round trip. */
@@ -44,29 +52,53 @@ final class TakeoverFaults {
     }
 
     /**
-     * Pauses a node briefly whenever a lease request brings it new terms, so that one iteration handles that request
-     * between the accepts before and after it. Leaders fail meanwhile, which starts such terms.
+     * Lets lease requests bring a new term of their sender, as in a hand-back. Each such request arrives during a short
+     * pause, so that one iteration handles it between the accepts before and after it, which its sender does not get.
      */
     static void batchTermsWithAccepts(Fault fault) {
-        interruptTakeovers(fault);
-        Map<Machine, TermTable> termsByMachine = new HashMap<>();
-        long roundTripNanos = fault.cluster.getSettings().latency().maxRoundTripNanos();
+        fault.extendToEndOfPhase();
+        Set<Machine> pausedMachines = new HashSet<>();
         fault.addRule(transmission -> {
-            for (NodeMessage message : transmission.getFrame().getNodeMessagesList()) {
-                if (message.hasLeaseRequest()) {
-                    TermTable terms = message.getLeaseRequest().getTerms();
-                    if (!terms.equals(termsByMachine.put(transmission.getSender(), terms))) {
-                        Fault pause = fault.createPart();
-                        fault.cluster.getMachines().stream()
-                                .filter(machine ->
-                                        !machine.equals(transmission.getSender()) && fault.random.nextBoolean())
-                                .forEach(machine -> pause.addUndoAction(
-                                        machine.getHardware().pause.addHold()));
-                        pause.scheduleAfter(roundTripNanos + fault.drawDurationNanos(0.01, 0.3), pause::endFault);
-                    }
-                }
+            Machine holder = transmission.getSender();
+            Machine grantor = transmission.getReceiver();
+            if (transmission.getFrame().getRoute() != Route.DIRECT
+                    || !transmission.containsNodeMessage(NodeMessage.KindCase.LEASE_REQUEST)
+                    || !pausedMachines.isEmpty()
+                    || !fault.random.drawChance(0.2)) {
+                return;
             }
+            transmission.replaceFrame(addTerm(fault, transmission.getFrame(), holder.getSite()));
+            long delayNanos = fault.drawDurationNanos(0.02, 0.15);
+            transmission.delayFrame(delayNanos);
+            pausedMachines.add(grantor);
+            fault.scheduleAfter(0, () -> {
+                Fault pause = fault.createPart();
+                pause.addUndoAction(grantor.getHardware().pause.addHold());
+                pause.addUndoAction(pausedMachines::clear);
+                pause.addRule(LinkRule.cutLinks((_, receiver) -> receiver.equals(holder)));
+                pause.scheduleAfter(
+                        2 * delayNanos + fault.cluster.getSettings().latency().maxRoundTripNanos(), pause::endFault);
+            });
         });
+    }
+
+    /** Raises the term of {@code site}'s own rounds in one shard, in the lease request of {@code frame}. */
+    private static Frame addTerm(Fault fault, Frame frame, int site) {
+        ShardMap shardMap = fault.cluster.getMembership().getLatestMap();
+        int shard = fault.random.nextInt(shardMap.getShardsCount());
+        Frame.Builder builder = frame.toBuilder();
+        for (NodeMessage.Builder message : builder.getNodeMessagesBuilderList()) {
+            if (message.hasLeaseRequest()) {
+                TermTable.Builder terms = message.getLeaseRequestBuilder().getTermsBuilder();
+                int term = Ballots.computeSiteTerm(site, site, ShardTerms.findTerm(terms.build(), shard, site) + 1);
+                terms.addRangesBuilder()
+                        .setFirstShard(shard)
+                        .setShardCount(1)
+                        .addAllTerms(Collections.nCopies(shardMap.getSitesCount(), 0))
+                        .setTerms(site, term);
+            }
+        }
+        return builder.build();
     }
 
     private static void failTermHolderOrVoter(Fault fault, Machine holder) {

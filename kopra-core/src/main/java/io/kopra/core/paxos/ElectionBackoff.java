@@ -6,7 +6,8 @@ import io.kopra.core.runtime.NodeRuntime;
 
 /**
  * Ends a contest between candidates. Nodes with different views may each choose themselves, and displace each other
- * faster than any can commit. So elections that commit nothing are spaced by random, growing delays.
+ * faster than any can commit. So after a few elections that commit nothing, the site with the higher index yields for as
+ * long as a commit can take. If that fails too, elections are spaced by random, growing delays.
  */
 final class ElectionBackoff {
     /** One failed election is ordinary, as when two sites create a group at once. */
@@ -14,10 +15,18 @@ final class ElectionBackoff {
 
     private static final int MAX_DOUBLING_COUNT = 4;
 
-    private final NodeRuntime runtime;
+    /** Past this count, the site with the lower index may be unable to commit, and loses its priority. */
+    private static final int MAX_PRIORITIZED_ELECTION_COUNT = 4;
 
-    ElectionBackoff(NodeRuntime runtime) {
+    /** The winner may have to wait until the loser's leases have ended. */
+    private static final int YIELD_LEASES = 2;
+
+    private final NodeRuntime runtime;
+    private final int site;
+
+    ElectionBackoff(NodeRuntime runtime, int site) {
         this.runtime = runtime;
+        this.site = site;
     }
 
     void recordElection(Replica replica) {
@@ -27,6 +36,7 @@ final class ElectionBackoff {
             activity.electionCount = 0;
         }
         int doublingCount = Math.min(++activity.electionCount - UNDELAYED_ELECTION_COUNT, MAX_DOUBLING_COUNT);
+        activity.electionNanos = runtime.getNowNanos();
         activity.backoffEndNanos = runtime.getNowNanos();
         if (doublingCount >= 0) {
             long maxDelayNanos = runtime.intervals().getTickNanos() << doublingCount;
@@ -36,7 +46,18 @@ final class ElectionBackoff {
 
     boolean isWaiting(Replica replica) {
         Activity activity = replica.getActivity();
-        return activity.electionCommitPosition == replica.getCommitPosition()
-                && runtime.getNowNanos() < activity.backoffEndNanos;
+        if (activity.electionCommitPosition != replica.getCommitPosition()) {
+            return false;
+        }
+        int rivalSite = replica.getPromisedBallot().getSite();
+        if (rivalSite != site
+                && activity.electionCount >= UNDELAYED_ELECTION_COUNT
+                && activity.electionCount <= MAX_PRIORITIZED_ELECTION_COUNT) {
+            return rivalSite < site
+                    && runtime.getNowNanos()
+                            < activity.electionNanos
+                                    + YIELD_LEASES * runtime.intervals().leaseNanos();
+        }
+        return runtime.getNowNanos() < activity.backoffEndNanos;
     }
 }

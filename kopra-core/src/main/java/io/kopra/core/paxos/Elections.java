@@ -73,7 +73,7 @@ public final class Elections {
         this.terms = terms;
         this.replicator = replicator;
         this.leases = leases;
-        backoff = new ElectionBackoff(runtime);
+        backoff = new ElectionBackoff(runtime, topology.getSite());
     }
 
     /** Returns whether the heap has space to keep the replica's tail until it commits. */

@@ -33,6 +33,8 @@ public final class Activity {
 
     public int electionCount;
     /** The earliest time of another election at {@link #electionCommitPosition}. */
+    public long electionNanos;
+
     public long backoffEndNanos;
     /** The replica's ticket in the queue of those that are checked for overdue work, if it is there. */
     public long checkTicket = TicketQueue.NO_TICKET;

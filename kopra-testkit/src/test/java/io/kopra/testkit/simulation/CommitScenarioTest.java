@@ -119,8 +119,13 @@ class CommitScenarioTest {
         script.auditCluster();
     }
 
-    @Test
-    void commitsWhileTwoCandidatesCannotHearEachOther() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void commitsWhileTwoCandidatesCannotHearEachOther(int earlierWriteCount) {
+        // Each count gives the candidates other random delays.
+        for (int index = 0; index < earlierWriteCount; index++) {
+            script.commitWrite(A);
+        }
         script.isolateSites(A);
         Set<Integer> candidateIds = Set.of(
                 script.getMachine(B).getData().getMemberId(),

@@ -197,7 +197,10 @@ public final class ReadService {
                     ErrorCode.STALE_POSITION,
                     "The group is at position %d, not %d".formatted(position, read.getPosition()));
         }
-        if (read.getConsistency() == Consistency.AT_LEAST && Long.compareUnsigned(position, read.getPosition()) < 0) {
+        // A group with no entry is at position 0 under every offset, and has still passed the positions before a jump.
+        long passedPosition = Math.max(position, localVoter.getPositionOffset(replica));
+        if (read.getConsistency() == Consistency.AT_LEAST
+                && Long.compareUnsigned(passedPosition, read.getPosition()) < 0) {
             return KopraException.createError(
                     ErrorCode.INVALID_REQUEST,
                     "Position %s is beyond the group's latest, %d"

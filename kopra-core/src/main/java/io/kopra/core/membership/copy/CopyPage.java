@@ -15,6 +15,7 @@ import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PulledGroup;
+import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -203,21 +204,43 @@ final class CopyPage {
         int chosenIndex = NO_SOURCE;
         List<PulledGroup> pulled = new ArrayList<>();
         for (Group group : groups.values()) {
+            if (mustGiveUpRows(group)) {
+                skipLostEntries(group);
+            }
             int index = chooseSource(group);
             if (index != NO_SOURCE && (index == chosenIndex || pulled.isEmpty())) {
                 chosenIndex = index;
                 Replica replica = group.getReplica();
-                pulled.add(PulledGroup.newBuilder()
+                PulledGroup.Builder pulledGroup = PulledGroup.newBuilder()
                         .setGroupId(replica.getGroupId())
                         .setCommitPosition(replica.getCommitPosition())
                         .setLogEnd(replica.getLogEnd())
                         .setHasRows(replica.hasRows())
-                        .setRequestsRows(mustHoldRows(group))
-                        .setAcceptsOldRows(group.isLost && findHigherLog(group) == NO_SOURCE)
-                        .build());
+                        .setRequestsRows(mustHoldRows(group));
+                if (mustGiveUpRows(group)) {
+                    pulledGroup.setOldRowsPlacement(replica.getPlacement());
+                }
+                pulled.add(pulledGroup.build());
             }
         }
         return pulled.isEmpty() ? null : new Pull(listings.get(chosenIndex).source(), pulled);
+    }
+
+    /** Returns whether this node has the whole remaining log of a lost group, and must now take old rows or none. */
+    private boolean mustGiveUpRows(Group group) {
+        return group.isLost && lacksRows(group) && findHigherLog(group) == NO_SOURCE;
+    }
+
+    /** Makes each voter skip its tail, whose effects and states were computed from the lost rows. */
+    private void skipLostEntries(Group group) {
+        Replica replica = group.getReplica();
+        long position = Arrays.stream(group.headers)
+                .mapToLong(GroupHeader::getLastPosition)
+                .reduce(replica.getLastPosition(), Math::max);
+        if (position > replica.getCommitPosition()) {
+            Skip.Builder skip = Skip.newBuilder().setPosition(position).setState(replica.getState());
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(skip));
+        }
     }
 
     /** Rows come first: entries that follow them can be applied, while a skip would discard them. */
@@ -315,8 +338,12 @@ final class CopyPage {
         // A group that lacks rows and is not lost gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {
             runtime.countEvent(EventCounts.Event.EMPTIED_GROUPS);
-            GroupState.Builder state =
-                    replica.getState().toBuilder().clearOutboxMessageCount().clearDeadLetterCount();
+            GroupState.Builder state = replica.getState().toBuilder()
+                    .clearOutboxMessageCount()
+                    .clearFirstOutboxPosition()
+                    .clearLastOutboxPosition()
+                    .clearDeadLetterCount()
+                    .clearCut();
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));
         } else if (replica.hasRows() && replica.getCommitPosition() > 0 && !mustHoldRows(group)) {
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));

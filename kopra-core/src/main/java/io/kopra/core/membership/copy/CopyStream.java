@@ -105,7 +105,7 @@ final class CopyStream implements AutoCloseable {
             isSkipping = receiver.getCommitPosition() < header.getStablePosition();
             commitPosition = Math.max(receiver.getCommitPosition(), header.getStablePosition());
             boolean hasUsableRows = !header.getLacksRows()
-                    && (header.getCommitPosition() >= commitPosition || receiver.getAcceptsOldRows());
+                    && (header.getCommitPosition() >= commitPosition || receiver.hasOldRowsPlacement());
             if (receiver.getRequestsRows() && hasUsableRows && (isSkipping || !receiver.getHasRows())) {
                 nextRowKey = ByteString.EMPTY;
             }
@@ -163,6 +163,9 @@ final class CopyStream implements AutoCloseable {
             nextRowKey = rows.nextKey();
             if (nextRowKey.isEmpty()) {
                 record.setInstalledState(header.getState());
+                if (header.getCommitPosition() < commitPosition) {
+                    record.getInstalledStateBuilder().setPlacement(receiver.getOldRowsPlacement());
+                }
             }
             return nextRowKey.isEmpty();
         }

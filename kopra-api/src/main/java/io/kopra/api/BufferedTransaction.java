@@ -1,6 +1,7 @@
 package io.kopra.api;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
@@ -21,6 +22,7 @@ public final class BufferedTransaction implements Transaction {
     private final RowReader rows;
     private final List<QueueMessage> messages = new ArrayList<>();
     private long messageBytes;
+    private long messageFieldCount;
     private long receiverCount;
     private @Nullable KopraException firstExceededLimit;
 
@@ -93,6 +95,8 @@ public final class BufferedTransaction implements Transaction {
         runValidation(() -> RequestValidator.validateMessage(message));
         messages.add(message);
         messageBytes += message.getSerializedSize();
+        messageFieldCount += EncodedFields.countFields(
+                message.getConditionalWrite().toByteString(), ConditionalWrite.getDescriptor());
         receiverCount += message.getReceiverGroupIdsCount();
         checkTotals();
     }
@@ -125,6 +129,7 @@ public final class BufferedTransaction implements Transaction {
     }
 
     private void checkTotals() {
+        Limits.checkLimit("The field count of the queued conditional writes", messageFieldCount, Limits.MAX_FIELDS);
         RequestValidator.checkTotals(buffer.getMutationCount(), receiverCount, buffer.getByteCount() + messageBytes);
     }
 }

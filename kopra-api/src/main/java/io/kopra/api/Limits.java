@@ -14,6 +14,9 @@ public final class Limits {
 
     public static final int MAX_MUTATIONS = 100_000;
 
+    /** The Protobuf fields of a request, or of a procedure's conditional writes: ten for each of the most mutations. */
+    public static final int MAX_FIELDS = 10 * MAX_MUTATIONS;
+
     /** A message counts once for each receiver. */
     public static final int MAX_MESSAGES = 10_000;
 

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.TemplatePart;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BufferedTransactionTest {
@@ -40,6 +44,24 @@ class BufferedTransactionTest {
         assertThat(transaction.iterateRowsInReverse(KEY.getPrefixRange()))
                 .extracting(row -> Key.fromBytes(row.getKey()).getLong(1))
                 .containsExactly(4L, 3L, 2L, 1L, 0L);
+    }
+
+    @Test
+    void limitsTheFieldsOfAllMessagesLikeThoseOfARequest() {
+        // Each step has 6 fields.
+        ConditionalWriteBuilder write = new ConditionalWriteBuilder();
+        List<TemplatePart> parts = List.of(ConditionalWriteBuilder.createLiteralPart(KEY.bytes()));
+        IntStream.range(0, Limits.MAX_MUTATIONS).forEach(index -> write.putTemplate(parts, parts));
+        QueueMessage message = QueueMessage.newBuilder()
+                .addReceiverGroupIds("receiver")
+                .setConditionalWrite(write.build())
+                .build();
+
+        transaction.enqueueMessage(message);
+
+        assertThatThrownBy(() -> transaction.enqueueMessage(message))
+                .hasMessageContaining("field count")
+                .hasMessageContaining("1200000");
     }
 
     @Test

@@ -63,6 +63,12 @@ public final class LargeWrites {
         smallWriteCount = 0;
     }
 
+    /** Drops the waiters whose calls have timed out. Called once per tick. */
+    public void removeExpiredWaiters() {
+        largeWrites.removeExpiredWaiters();
+        bulkWrites.removeExpiredWaiters();
+    }
+
     /** Runs {@code releasePermit} when the next job may follow the finished one that started with {@code call}. */
     public void finishJob(Call call, Runnable releasePermit) {
         if (hasOtherWrites && isBulkWrite(call)) {

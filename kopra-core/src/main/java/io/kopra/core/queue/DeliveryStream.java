@@ -113,6 +113,7 @@ final class DeliveryStream {
                 .setSenderGroupId(senderGroupId)
                 .setSequence(payload.sequence())
                 .setMessage(payload.message().getMessage())
+                .setExpansionBytes(payload.expansionBytes())
                 .setAuthority(payload.message().getAuthority())
                 .setIsBroadcast(payload.isBroadcast())
                 .setIsRedelivery(isInherited || !OutboxKeys.isBefore(attemptedSequence, payload.sequence()))

@@ -5,6 +5,11 @@ package io.kopra.core.queue;
  * it, so that neither can delay the rest.
  */
 final class DispatchBudget {
+    /** A listing may read a message of any size, and create a stream for each of 20,000 receivers. */
+    private static final long BYTES_PER_LISTING = 8 << 20;
+
+    private static final int MIN_LISTINGS = 2;
+
     private final long maxBytes;
     private final int maxStreamCount;
 
@@ -13,7 +18,11 @@ final class DispatchBudget {
     /** An upper bound on the part of {@link #usedBytes} that is for receivers whose last delivery failed. */
     long retryBytes;
 
+    /** The entries that senders keep until their first turn. */
+    long initialEffectsBytes;
+
     int streamCount;
+    int runningListingCount;
 
     DispatchBudget(long maxBytes, int maxStreamCount) {
         this.maxBytes = maxBytes;
@@ -21,7 +30,11 @@ final class DispatchBudget {
     }
 
     boolean canStartRead() {
-        return usedBytes < maxBytes;
+        return usedBytes < maxBytes && runningListingCount < Math.max(MIN_LISTINGS, maxBytes / BYTES_PER_LISTING);
+    }
+
+    boolean canKeepInitialEffects() {
+        return initialEffectsBytes < maxBytes / 8;
     }
 
     boolean isWithinSenderShare(long senderBytes) {

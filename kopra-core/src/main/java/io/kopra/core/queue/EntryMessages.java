@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.model.EffectsCursor;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.EncodedOutboxMessage;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
-import io.kopra.core.proto.OutboxMessage;
 import io.kopra.core.queue.OutboxReader.Envelope;
 import io.kopra.core.queue.OutboxReader.Payload;
 import io.kopra.core.transaction.OutboxKeys;
@@ -35,7 +35,8 @@ record EntryMessages(List<Envelope> envelopes, List<Payload> payloads) {
         for (EffectsCursor cursor = new EffectsCursor(effects); cursor.advanceMutation(); ) {
             if (cursor.getKind() == Mutation.KindCase.PUT && RowSpace.OUTBOX_MESSAGES.containsKey(cursor.getKey())) {
                 MessageSequence sequence = OutboxKeys.decodeSequence(cursor.getKey());
-                OutboxMessage message = StoredMessages.parseMessage(OutboxMessage.parser(), cursor.getValue());
+                EncodedOutboxMessage message =
+                        StoredMessages.parseMessage(EncodedOutboxMessage.parser(), cursor.getValue());
                 messages.envelopes.add(OutboxReader.createEnvelope(sequence, message, cursor.getValueBytes()));
                 messages.payloads.add(OutboxReader.createPayload(sequence, message));
             }

@@ -2,6 +2,7 @@ package io.kopra.core.queue;
 
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Response;
+import io.kopra.core.cluster.Topology;
 import io.kopra.core.proto.Call;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.ReplicaCache;
@@ -30,6 +31,12 @@ public record NodeOutboxHost(
     @Override
     public void scheduleAfter(long delayNanos, Runnable action) {
         runtime.timers().scheduleAfter(delayNanos, action);
+    }
+
+    @Override
+    public boolean isRecovered(String groupId) {
+        Topology topology = localVoter.topology();
+        return topology.getShardMap().getShards(topology.computeShard(groupId)).getRecoveryCount() > 0;
     }
 
     @Override

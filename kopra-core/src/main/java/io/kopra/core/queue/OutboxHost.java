@@ -14,6 +14,9 @@ public interface OutboxHost {
 
     void scheduleAfter(long delayNanos, Runnable action);
 
+    /** Returns whether the group's shard has ever been recovered from a lost majority. */
+    boolean isRecovered(String groupId);
+
     /** Routes {@code call} to the leader of its group, and responds exactly once. */
     void submitCall(Call call, Consumer<Response> onResponse);
 

@@ -1,15 +1,17 @@
 package io.kopra.core.queue;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.EncodedFields;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.RowReader;
+import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.EncodedOutboxMessage;
 import io.kopra.core.proto.MessageSequence;
-import io.kopra.core.proto.OutboxMessage;
 import io.kopra.core.transaction.OutboxKeys;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.RowSpaceReader;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Bounded reads of one outbox, on a worker. A range of sequences excludes its start and includes its end. */
 final class OutboxReader {
@@ -35,8 +38,13 @@ final class OutboxReader {
     /** Has every message of the requested range through {@code endSequence}. */
     record Listing(List<Envelope> envelopes, MessageSequence endSequence) {}
 
-    /** A message without its receivers. */
-    record Payload(MessageSequence sequence, OutboxMessage message, int sizeBytes, boolean isBroadcast) {}
+    /** A message without its receivers. It takes {@code expansionBytes} more once its receiver has decoded it. */
+    record Payload(
+            MessageSequence sequence,
+            EncodedOutboxMessage message,
+            int sizeBytes,
+            int expansionBytes,
+            boolean isBroadcast) {}
 
     record PayloadRequest(String receiverGroupId, MessageSequence start, MessageSequence end, int maxCount) {}
 
@@ -45,10 +53,13 @@ final class OutboxReader {
 
     private final RowReader messageRows;
     private final RowReader deliveryRows;
+    private final boolean isRecovered;
     private final Map<MessageSequence, Payload> loadedPayloads = new HashMap<>();
     private long readBytes;
 
-    OutboxReader(RowReader allRowSpaces) {
+    /** {@code isRecovered} says that the group may have been recovered from a lost majority. */
+    OutboxReader(RowReader allRowSpaces, boolean isRecovered) {
+        this.isRecovered = isRecovered;
         this.messageRows = new RowSpaceReader(RowSpace.OUTBOX_MESSAGES, allRowSpaces);
         this.deliveryRows = new RowSpaceReader(RowSpace.OUTBOX_DELIVERIES, allRowSpaces);
     }
@@ -59,7 +70,7 @@ final class OutboxReader {
         List<Envelope> envelopes = new ArrayList<>();
         int receiverCount = 0;
         for (Row row : page.getRowsList()) {
-            OutboxMessage message = StoredMessages.parseMessage(OutboxMessage.parser(), row.getValue());
+            EncodedOutboxMessage message = StoredMessages.parseMessage(EncodedOutboxMessage.parser(), row.getValue());
             envelopes.add(createEnvelope(
                     OutboxKeys.decodeSequence(row.getKey()),
                     message,
@@ -88,28 +99,34 @@ final class OutboxReader {
                 OutboxKeys.encodeDeliveryKey(request.receiverGroupId(), request.end()),
                 request.maxCount()));
         List<Payload> payloads = new ArrayList<>();
-        while (payloads.size() < page.getRowsCount() && readBytes < MAX_READ_BYTES) {
-            MessageSequence sequence =
-                    OutboxKeys.decodeSequence(page.getRows(payloads.size()).getKey());
+        MessageSequence sequence = request.start();
+        int rowCount = 0;
+        while (rowCount < page.getRowsCount() && readBytes < MAX_READ_BYTES) {
+            sequence = OutboxKeys.decodeSequence(page.getRows(rowCount++).getKey());
             Payload payload = loadedPayloads.computeIfAbsent(sequence, this::loadPayload);
-            payloads.add(payload);
-            readBytes += payload.sizeBytes();
+            if (payload != null) {
+                payloads.add(payload);
+                readBytes += payload.sizeBytes();
+            }
         }
-        boolean isComplete = !page.getHasMore() && payloads.size() == page.getRowsCount();
-        return new PayloadPage(
-                payloads, isComplete ? request.end() : payloads.getLast().sequence());
+        boolean isComplete = !page.getHasMore() && rowCount == page.getRowsCount();
+        return new PayloadPage(payloads, isComplete ? request.end() : sequence);
     }
 
-    private Payload loadPayload(MessageSequence sequence) {
+    /** Returns null if a recovery by an earlier release has left a delivery row without its message. */
+    private @Nullable Payload loadPayload(MessageSequence sequence) {
         ByteString value = messageRows.getValue(OutboxKeys.encodeSequence(sequence));
-        if (value == null) {
+        if (value != null) {
+            return createPayload(sequence, StoredMessages.parseMessage(EncodedOutboxMessage.parser(), value));
+        }
+        if (!isRecovered) {
             throw new InvariantViolationError("Undelivered message has no payload: position=%d, index=%d"
                     .formatted(sequence.getPosition(), sequence.getIndex()));
         }
-        return createPayload(sequence, StoredMessages.parseMessage(OutboxMessage.parser(), value));
+        return null;
     }
 
-    static Envelope createEnvelope(MessageSequence sequence, OutboxMessage message, int messageBytes) {
+    static Envelope createEnvelope(MessageSequence sequence, EncodedOutboxMessage message, int messageBytes) {
         return new Envelope(
                 sequence,
                 List.copyOf(message.getMessage().getReceiverGroupIdsList()),
@@ -117,12 +134,21 @@ final class OutboxReader {
                 message.getEnqueuedMillis());
     }
 
-    static Payload createPayload(MessageSequence sequence, OutboxMessage storedMessage) {
-        OutboxMessage.Builder message = storedMessage.toBuilder();
+    static Payload createPayload(MessageSequence sequence, EncodedOutboxMessage storedMessage) {
+        EncodedOutboxMessage.Builder message = storedMessage.toBuilder();
         boolean isBroadcast = message.getMessage().getReceiverGroupIdsCount() > 1;
         message.getMessageBuilder().clearReceiverGroupIds();
-        OutboxMessage payload = message.build();
-        return new Payload(sequence, payload, payload.getSerializedSize() + DELIVERY_OVERHEAD_BYTES, isBroadcast);
+        // The fields of storedMessage keep its whole row or entry on the heap, which sizeBytes does not count.
+        EncodedOutboxMessage payload = StoredMessages.parseMessage(
+                EncodedOutboxMessage.parser(), message.build().toByteString());
+        int fieldCount =
+                EncodedFields.countFields(payload.getMessage().getConditionalWrite(), ConditionalWrite.getDescriptor());
+        return new Payload(
+                sequence,
+                payload,
+                payload.getSerializedSize() + DELIVERY_OVERHEAD_BYTES,
+                fieldCount * EncodedFields.HEAP_BYTES_PER_FIELD,
+                isBroadcast);
     }
 
     private static Scan createScan(ByteString excludedStart, ByteString includedEnd, int limit) {

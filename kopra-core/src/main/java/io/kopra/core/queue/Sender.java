@@ -1,7 +1,6 @@
 package io.kopra.core.queue;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.RowReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.core.proto.Call;
@@ -112,8 +111,19 @@ final class Sender {
         return oldestMillis;
     }
 
+    /** Keeps {@code effects} if the budget allows. Otherwise their messages are read from the outbox. */
     void setInitialEffects(ByteString effects) {
-        initialEffects = effects;
+        if (budget.canKeepInitialEffects()) {
+            initialEffects = effects;
+            budget.initialEffectsBytes += effects.size();
+        }
+    }
+
+    private @Nullable ByteString takeInitialEffects() {
+        ByteString effects = initialEffects;
+        initialEffects = null;
+        budget.initialEffectsBytes -= effects == null ? 0 : effects.size();
+        return effects;
     }
 
     void handleCommit(GroupState state) {
@@ -127,6 +137,7 @@ final class Sender {
     /** Calls in flight return their bytes to the budget when they finish. */
     void close() {
         isClosed = true;
+        takeInitialEffects();
         receipts.close();
         budget.streamCount -= streams.size();
         streams.values().forEach(this::finishRetry);
@@ -139,13 +150,10 @@ final class Sender {
         if (isClosed || isQueryRunning) {
             return;
         }
-        if (initialEffects != null) {
-            ByteString effects = initialEffects;
-            initialEffects = null;
-            if (budget.canListNewMessages()) {
-                sendInitialMessages(EntryMessages.parseEffects(effects));
-                return;
-            }
+        ByteString effects = takeInitialEffects();
+        if (effects != null && budget.canListNewMessages()) {
+            sendInitialMessages(EntryMessages.parseEffects(effects));
+            return;
         }
         boolean canReadPayloads =
                 !readableStreams.isEmpty() && !receipts.isFull() && budget.isWithinSenderShare(outstandingBytes);
@@ -192,7 +200,8 @@ final class Sender {
 
     private void listMessages(MessageSequence start, MessageSequence end, Consumer<Listing> onListed) {
         wasLastQueryListing = true;
-        queryOutbox(rows -> new OutboxReader(rows).listMessages(start, end), listing -> {
+        budget.runningListingCount++;
+        queryOutbox(reader -> reader.listMessages(start, end), listing -> {
             addEnvelopes(listing.envelopes(), start);
             onListed.accept(listing);
         });
@@ -244,7 +253,7 @@ final class Sender {
             readStreams.add(readableStreams.remove());
             requests.add(readStreams.getLast().createRequest());
         }
-        queryOutbox(rows -> new OutboxReader(rows).readPayloads(requests), pages -> {
+        queryOutbox(reader -> reader.readPayloads(requests), pages -> {
             readStreams.subList(pages.size(), readStreams.size()).reversed().forEach(readableStreams::addFirst);
             for (int index = 0; index < pages.size() && !isClosed; index++) {
                 sendPage(readStreams.get(index), pages.get(index));
@@ -252,24 +261,30 @@ final class Sender {
         });
     }
 
-    private <T> void queryOutbox(Function<RowReader, T> query, Consumer<T> onResult) {
+    private <T> void queryOutbox(Function<OutboxReader, T> query, Consumer<T> onResult) {
         long reservedBytes = (long) OutboxReader.MAX_READ_BYTES + largestMessageBytes;
         budget.usedBytes += reservedBytes;
         isQueryRunning = true;
+        boolean isRecovered = host.isRecovered(groupId);
         host.queryRows(
                 groupId,
-                query,
+                rows -> query.apply(new OutboxReader(rows, isRecovered)),
                 result -> {
                     if (!isClosed) {
                         onResult.accept(result);
                     }
-                    isQueryRunning = false;
-                    releaseBytes(reservedBytes);
+                    finishQuery(reservedBytes);
                 },
                 () -> {
                     dispatcher.closeSender(this);
-                    releaseBytes(reservedBytes);
+                    finishQuery(reservedBytes);
                 });
+    }
+
+    private void finishQuery(long reservedBytes) {
+        isQueryRunning = false;
+        budget.runningListingCount -= wasLastQueryListing ? 1 : 0;
+        releaseBytes(reservedBytes);
     }
 
     private void releaseBytes(long byteCount) {

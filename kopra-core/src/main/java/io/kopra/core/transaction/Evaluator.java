@@ -7,6 +7,7 @@ import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Step;
@@ -251,6 +252,8 @@ public final class Evaluator {
                     KopraException.createError(ErrorCode.UNAVAILABLE, "The preceding message has not been applied"));
         }
         String groupId = call.getRequest().getGroupId();
+        QueueMessage message = StoredMessages.parseMessage(
+                QueueMessage.parser(), delivery.getMessage().toByteString());
         RequestError error = refusal;
         if (context.state().getIsDeleted()) {
             error = RECEIVER_DELETED;
@@ -259,14 +262,14 @@ public final class Evaluator {
         }
         if (error == null) {
             try {
-                actionExecutor.executeMessage(delivery.getMessage(), groupId, delivery.getAuthority(), entry);
+                actionExecutor.executeMessage(message, groupId, delivery.getAuthority(), entry);
             } catch (KopraException exception) {
                 entry = new EntryBuilder(context);
                 error = exception.getError();
             }
         }
         if (error != null) {
-            Inbox.addDeadLetter(delivery, groupId, error, entry);
+            Inbox.addDeadLetter(delivery, message, groupId, error, entry);
         }
         Inbox.raiseHighWaterMark(delivery, entry);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);

@@ -5,6 +5,7 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RequestError;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Delivery;
@@ -27,11 +28,13 @@ final class Inbox {
                 delivery.getSenderGroupIdBytes(), OutboxKeys.encodeSequence(delivery.getSequence())));
     }
 
-    static void addDeadLetter(Delivery delivery, String groupId, RequestError error, EntryBuilder entry) {
+    /** {@code message} is that of {@code delivery}, decoded. */
+    static void addDeadLetter(
+            Delivery delivery, QueueMessage message, String groupId, RequestError error, EntryBuilder entry) {
         StoredDeadLetter deadLetter = StoredDeadLetter.newBuilder()
                 .setDeadLetter(DeadLetter.newBuilder()
                         .setSenderGroupId(delivery.getSenderGroupId())
-                        .setMessage(delivery.getMessage().toBuilder().addReceiverGroupIds(groupId))
+                        .setMessage(message.toBuilder().addReceiverGroupIds(groupId))
                         .setError(error))
                 .setAuthority(delivery.getAuthority())
                 .build();

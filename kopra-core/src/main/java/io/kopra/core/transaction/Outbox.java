@@ -80,7 +80,10 @@ final class Outbox {
         ByteString storedCount = entry.readValue(RowSpace.OUTBOX_REFERENCE_COUNTS, messageKey);
         long referenceCount = (storedCount == null ? 1 : Counters.decodeCounter(storedCount)) - removedCount;
         long outboxMessageCount = entry.getState().getOutboxMessageCount() - removedCount;
-        if (referenceCount < 0 || outboxMessageCount < 0) {
+        if (entry.getState().getRecoveryCount() > 0) {
+            // A recovery by an earlier release may have left the counts of lost rows beside older delivery rows.
+            outboxMessageCount = Math.max(0, outboxMessageCount);
+        } else if (referenceCount < 0 || outboxMessageCount < 0) {
             throw new InvariantViolationError(
                     "Negative outbox count: messagePosition=%d, referenceCount=%d, outboxMessageCount=%d"
                             .formatted(sequence.getPosition(), referenceCount, outboxMessageCount));

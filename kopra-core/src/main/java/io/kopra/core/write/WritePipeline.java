@@ -446,10 +446,10 @@ public final class WritePipeline {
         conflictSampler.rotateWindowIfDue(runtime.getNowNanos());
         crashSuspicion.observePeers();
         largeWrites.updateWriteRate();
+        largeWrites.removeExpiredWaiters();
         replicator.getWriteWindow().adjustLimit(queues.getGroupCount());
         queues.visitStates((replica, queue) -> {
-            // A call that has timed out no longer counts against the admitted bytes.
-            queue.waitingCalls.removeIf(PendingCall::isDone);
+            queue.removeFinishedCalls();
             EvaluationJob job = queue.job;
             if (job != null && !job.isFinished && queue.ballot != null && isLeadingIn(replica, queue.ballot)) {
                 abandonIfOverdue(replica, queue, job);

@@ -46,7 +46,9 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     boolean needsLargePermit(PendingCall call) {
         return !call.isDone()
                 && (call.equals(largeCall)
-                        || call.getCall().getSerializedSize() + call.getCall().getExpansionBytes()
+                        || call.getCall().getSerializedSize()
+                                        + call.getCall().getExpansionBytes()
+                                        + call.getCall().getDelivery().getExpansionBytes()
                                 > MeteredReader.SMALL_JOB_BYTES);
     }
 
@@ -57,6 +59,14 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
                 + (reply == null
                         ? 0
                         : reply.call().getShard() + reply.response().getPosition());
+    }
+
+    /** Drops the calls that have timed out, which no longer count against the node's admitted bytes. */
+    void removeFinishedCalls() {
+        waitingCalls.removeIf(PendingCall::isDone);
+        replies.removeIf(reply -> reply.call().isDone());
+        largeCall = largeCall == null || largeCall.isDone() ? null : largeCall;
+        permitWaiter = permitWaiter == null || permitWaiter.isDone() ? null : permitWaiter;
     }
 
     boolean isIdle() {

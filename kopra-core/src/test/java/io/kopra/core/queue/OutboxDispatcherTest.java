@@ -9,13 +9,26 @@ import static io.kopra.core.transaction.TestCalls.createRestoreChunk;
 import static io.kopra.core.transaction.TestCalls.createSend;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Counters;
+import io.kopra.api.EncodedFields;
+import io.kopra.api.Key;
+import io.kopra.api.Mutations;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ResolveDeadLetter;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Writes;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.transaction.Evaluation;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.TestGroup;
 import java.util.ArrayList;
@@ -190,6 +203,83 @@ class OutboxDispatcherTest {
         assertThat(listDeadLetterCodes(RECEIVER_ID)).containsExactly(ErrorCode.PERMISSION_DENIED);
         assertThat(resolveDeadLetter(listDeadLetters(RECEIVER_ID).getFirst(), false))
                 .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+
+    @Test
+    void keepsAConditionalWriteEncodedAndStatesItsDecodedSize() {
+        ConditionalWriteBuilder write = new ConditionalWriteBuilder();
+        IntStream.range(0, 10_000).forEach(_ -> write.addLong(Key.fromText("count"), 1));
+        QueueMessage.Builder message = QueueMessage.newBuilder()
+                .addAllReceiverGroupIds(List.of(RECEIVER_ID, "other"))
+                .setConditionalWrite(write.build());
+        network.commitCall(createCall(
+                SENDER_ID, createCommit().setWrites(Writes.newBuilder().addMessages(message))));
+        assertDrained();
+
+        Call delivery = network.lastDelivery;
+        assertThat(EncodedFields.countFields(delivery.toByteString(), Call.getDescriptor()))
+                .isLessThan(20);
+        // Each step has 4 fields.
+        assertThat(delivery.getDelivery().getExpansionBytes()).isEqualTo(40_000 * EncodedFields.HEAP_BYTES_PER_FIELD);
+        assertThat(network.getGroup(RECEIVER_ID)
+                        .executeQuery(
+                                Query.newBuilder().setGet(Key.fromText("count").bytes()))
+                        .getValue())
+                .isEqualTo(Counters.encodeCounter(10_000));
+    }
+
+    @Test
+    void limitsTheEntriesThatWaitingSendersKeep() {
+        // 300 entries of 10 KB are above an eighth of the budget of 8 MiB, so the later senders must read their
+        // outboxes.
+        for (String senderId : createNames("sender", 300)) {
+            network.commitCall(createCall(senderId, createSend("message" + " ".repeat(10_000), List.of(RECEIVER_ID))));
+        }
+        network.runForMillis(0);
+
+        assertThat(network.deliveryCount).isBetween(1, (1 << 20) / 10_000 + 1);
+        network.runForMillis(5_000);
+        assertThat(network.listApplied(RECEIVER_ID)).hasSize(300);
+    }
+
+    @Test
+    void limitsTheListingsThatRunAtOnce() {
+        List<String> receivers = createNames("receiver", 20);
+        for (String senderId : createNames("sender", 50)) {
+            network.commitCall(createCall(senderId, createSend("message", receivers)));
+        }
+        network.runForMillis(0);
+
+        assertThat(network.maxRunningQueryCount).isEqualTo(2);
+        network.runForMillis(5_000);
+        assertThat(receivers).allMatch(receiver -> network.listApplied(receiver).size() == 50);
+    }
+
+    @Test
+    void drainsAnOutboxThatARecoveryOfAnEarlierReleaseLeftInconsistent() {
+        network.receiverErrors = _ -> ErrorCode.NO_MAJORITY;
+        List.of("first", "lost", "third", "fourth")
+                .forEach(argument -> network.sendMessage(argument, List.of(RECEIVER_ID)));
+        TestGroup sender = network.getGroup(SENDER_ID);
+        ByteString lostKey =
+                sender.listStoredRows(RowSpace.OUTBOX_MESSAGES).get(1).getKey();
+        Effects effects = Effects.newBuilder()
+                .addMutations(Mutations.createDelete(lostKey))
+                .build();
+        GroupState state = sender.state.toBuilder()
+                .setOutboxMessageCount(1)
+                .setRecoveryCount(1)
+                .build();
+        sender.applyEvaluation(new Evaluation.Append(Response.getDefaultInstance(), effects.toByteString(), state));
+        network.isRecovered = true;
+        network.receiverErrors = _ -> null;
+        network.changeLeader();
+        network.runForMillis(5_000);
+        network.sendMessage("later", List.of(RECEIVER_ID));
+        network.runForMillis(5_000);
+
+        assertThat(network.listApplied(RECEIVER_ID)).containsExactly("first", "third", "fourth", "later");
+        assertThat(sender.state.getOutboxMessageCount()).isZero();
     }
 
     private static List<String> createNames(String prefix, int count) {

@@ -47,6 +47,9 @@ final class TestNetwork implements OutboxHost {
     int deliveryCount;
     int redeliveryCount;
     long maxInFlightBytes;
+    int maxRunningQueryCount;
+    Call lastDelivery;
+    boolean isRecovered;
     OutboxDispatcher dispatcher;
 
     private final Map<String, TestGroup> groups = new HashMap<>();
@@ -54,6 +57,7 @@ final class TestNetwork implements OutboxHost {
             new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::order));
     private final int maxStreamCount;
     private long inFlightBytes;
+    private int runningQueryCount;
     private long nowNanos;
     private long nextOrder;
 
@@ -127,7 +131,13 @@ final class TestNetwork implements OutboxHost {
     }
 
     @Override
+    public boolean isRecovered(String groupId) {
+        return isRecovered;
+    }
+
+    @Override
     public void submitCall(Call call, Consumer<Response> onResponse) {
+        lastDelivery = call.hasDelivery() ? call : lastDelivery;
         deliveryCount += call.hasDelivery() ? 1 : 0;
         redeliveryCount += call.getDelivery().getIsRedelivery() ? 1 : 0;
         if (isFaulty()) {
@@ -159,7 +169,11 @@ final class TestNetwork implements OutboxHost {
     public <T> void queryRows(
             String groupId, Function<RowReader, T> query, Consumer<T> onResult, Runnable onLeadershipLoss) {
         T result = query.apply(getGroup(groupId));
-        scheduleAfter(MILLISECOND, () -> onResult.accept(result));
+        maxRunningQueryCount = Math.max(maxRunningQueryCount, ++runningQueryCount);
+        scheduleAfter(MILLISECOND, () -> {
+            runningQueryCount--;
+            onResult.accept(result);
+        });
     }
 
     private void reportState(String groupId) {

@@ -20,13 +20,13 @@ import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
-import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.EncodedQueueMessage;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxCleanup;
 import java.util.List;
@@ -170,7 +170,7 @@ class BackupCutsTest {
         call.getDeliveryBuilder()
                 .setSenderGroupId("sender" + random.nextInt(3))
                 .setSequence(MessageSequence.newBuilder().setPosition(group.getPosition() + 1))
-                .setMessage(QueueMessage.newBuilder()
+                .setMessage(EncodedQueueMessage.newBuilder()
                         .setProcedureCall(ProcedureCall.newBuilder().setName("absent")));
         return call.build();
     }

@@ -3,7 +3,6 @@ package io.kopra.core.transaction;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.createGroupDelete;
-import static io.kopra.core.transaction.TestCalls.createMessage;
 import static io.kopra.core.transaction.TestCalls.createProcedureCommit;
 import static io.kopra.core.transaction.TestCalls.createPut;
 import static io.kopra.core.transaction.TestCalls.createRestoreChunk;
@@ -133,7 +132,7 @@ class EvaluatorTest {
         Call.Builder delivery = createCall(createCommit()).toBuilder();
         delivery.getDeliveryBuilder()
                 .setSenderGroupId("sender")
-                .setMessage(createMessage("argument", List.of()))
+                .setMessage(TestCalls.createDeliveredMessage("argument"))
                 .getSequenceBuilder()
                 .setPosition(1);
         for (Call call : List.of(createCall(createProcedureCommit("argument").setIsResend(true)), delivery.build())) {
@@ -321,7 +320,7 @@ class EvaluatorTest {
         Call.Builder delivery = createCall(Shards.SYSTEM_GROUP_PREFIX + "map", createCommit()).toBuilder();
         delivery.getDeliveryBuilder()
                 .setSenderGroupId("sender")
-                .setMessage(createMessage("argument", List.of()))
+                .setMessage(TestCalls.createDeliveredMessage("argument"))
                 .getSequenceBuilder()
                 .setPosition(1);
 

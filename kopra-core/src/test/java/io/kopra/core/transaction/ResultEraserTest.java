@@ -3,7 +3,6 @@ package io.kopra.core.transaction;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.createGroupDelete;
-import static io.kopra.core.transaction.TestCalls.createMessage;
 import static io.kopra.core.transaction.TestCalls.createNamedCall;
 import static io.kopra.core.transaction.TestCalls.createProcedureCommit;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,7 +43,7 @@ class ResultEraserTest {
         Call.Builder delivery = createCall(createCommit()).toBuilder();
         delivery.getDeliveryBuilder()
                 .setSenderGroupId("sender")
-                .setMessage(createMessage("invalid " + SUBJECT, List.of()))
+                .setMessage(TestCalls.createDeliveredMessage("invalid " + SUBJECT))
                 .getSequenceBuilder()
                 .setPosition(1);
         group.submitCall(delivery.build());

@@ -11,6 +11,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.EncodedQueueMessage;
 import java.util.List;
 import java.util.Random;
 
@@ -62,6 +63,10 @@ public final class TestCalls {
                 .addAllReceiverGroupIds(receiverGroupIds)
                 .setProcedureCall(createProcedureCall(argument))
                 .build();
+    }
+
+    public static EncodedQueueMessage.Builder createDeliveredMessage(String argument) {
+        return EncodedQueueMessage.newBuilder().setProcedureCall(createProcedureCall(argument));
     }
 
     public static CommitRequest.Builder createSend(String argument, List<String> receiverGroupIds) {

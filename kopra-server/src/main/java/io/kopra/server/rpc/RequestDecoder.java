@@ -8,6 +8,7 @@ import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import io.kopra.api.EncodedFields;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.CommitRequest;
@@ -30,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestDecoder {
     static final int MAX_BATCH_REQUESTS = 65_536;
 
-    /** Allows ten fields for each mutation of the largest transaction. */
-    static final int MAX_FIELDS = 10 * Limits.MAX_MUTATIONS;
+    static final int MAX_FIELDS = Limits.MAX_FIELDS;
 
     /** This many fields of a request's envelope do not count toward {@link #MAX_FIELDS}. */
     private static final int MAX_COPY_FIELDS = 32;
@@ -40,7 +40,7 @@ final class RequestDecoder {
     private static final int MAX_DECODED_FIELDS = 20_000;
 
     private static final int MAX_DEPTH = 64;
-    private static final int HEAP_BYTES_PER_FIELD = 48;
+    private static final int HEAP_BYTES_PER_FIELD = EncodedFields.HEAP_BYTES_PER_FIELD;
     private static final int TYPICAL_FIELD_COUNT = 16;
 
     /** An unknown field would take several times {@link #HEAP_BYTES_PER_FIELD}. */

@@ -151,6 +151,17 @@ class CommitProtocolTest {
     }
 
     @Test
+    void lateManifestOfADeletedBackupIsIgnored() {
+        BackupManifest started = createManifest(NEW_ID, BASE_ID);
+        repository.startBackup(started);
+        deleteBackup(repository, NEW_ID);
+
+        repository.finishBackup(started);
+
+        assertThat(repository.openBackup(null).getManifest().getBackupId()).isEqualTo(BASE_ID);
+    }
+
+    @Test
     void partitionWhosePackIsLostOrTruncatedIsCopiedAgain() {
         BackupManifest started = createManifest(NEW_ID);
         repository.startBackup(started);

@@ -24,7 +24,7 @@ public record CertificateDirectory(Path directory, Duration validity) {
 
     private CertificateAuthority ensureAuthority() throws IOException {
         // Without its key, loading a CA fails with the key's path.
-        return Files.exists(getFiles(CertificateAuthority.AUTHORITY_NAME).certificate())
+        return !Files.notExists(getFiles(CertificateAuthority.AUTHORITY_NAME).certificate())
                 ? CertificateAuthority.loadAuthority(directory)
                 : CertificateAuthority.createAuthority(directory, CertificateAuthority.DEFAULT_AUTHORITY_VALIDITY);
     }
@@ -33,7 +33,8 @@ public record CertificateDirectory(Path directory, Duration validity) {
         return CertificateAuthority.getTlsFiles(directory, name);
     }
 
+    /** A file that cannot be examined counts as present, so that it is not replaced. */
     private boolean hasCertificate(String name) {
-        return Files.exists(getFiles(name).key());
+        return !Files.notExists(getFiles(name).key());
     }
 }

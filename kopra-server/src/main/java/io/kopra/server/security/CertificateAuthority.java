@@ -71,7 +71,7 @@ public final class CertificateAuthority {
     /** Creates an authority in {@code directory}, which must not hold one. */
     public static CertificateAuthority createAuthority(Path directory, Duration validity) throws IOException {
         TlsFiles files = getTlsFiles(directory, AUTHORITY_NAME);
-        if (Files.exists(files.certificate()) && Files.notExists(files.key())) {
+        if (!Files.notExists(files.certificate()) && Files.notExists(files.key())) {
             throw new IOException(
                     "%s already exists, and a new CA would invalidate what it has signed. Delete it if it is unused"
                             .formatted(files.certificate()));
@@ -212,7 +212,8 @@ public final class CertificateAuthority {
             String name, X500Principal subject, KeyPair keys, Duration validity, List<Extension> extensions)
             throws IOException {
         TlsFiles files = getTlsFiles(directory, name);
-        if (Files.exists(files.key())) {
+        // A key that cannot be examined counts as present.
+        if (!Files.notExists(files.key())) {
             throw new IOException(
                     "Key file " + files.key() + " already exists; renew its certificate or use another name");
         }

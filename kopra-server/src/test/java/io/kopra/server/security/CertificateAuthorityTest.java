@@ -53,6 +53,15 @@ class CertificateAuthorityTest {
                 .isEqualTo(new Identity(Identity.Role.CLIENT, prefix));
     }
 
+    /** A link to itself makes {@code stat} fail with ELOOP. */
+    @Test
+    void neverOverwritesAKeyThatCannotBeExamined() throws IOException {
+        Files.createSymbolicLink(directory.resolve("admin.key"), Path.of("admin.key"));
+
+        assertThatThrownBy(() -> authority.issueAdminCertificate("admin", ONE_DAY))
+                .hasMessageContaining("already exists");
+    }
+
     @Test
     void neverOverwritesAKey() throws IOException {
         authority.issueAdminCertificate("admin", ONE_DAY);

@@ -256,7 +256,10 @@ public final class Messenger {
     /** Returns the nearest peer with a direct link to both ends, if the direct link to a peer is down. */
     private @Nullable Peer findRelay(int memberId) {
         Peer receiver = topology.findPeer(memberId);
-        if (receiver == null || receiver.isLinked) {
+        if (receiver == null) {
+            return findSiteRelay(memberId);
+        }
+        if (receiver.isLinked) {
             return null;
         }
         return topology.getPeers().stream()
@@ -264,6 +267,21 @@ public final class Messenger {
                         && peer.lastHeartbeat.getLinkedMemberIdsList().contains(memberId))
                 .min(Comparator.comparingLong(peer -> peer.minRoundTripNanos))
                 .orElse(null);
+    }
+
+    /** A member that is no peer sends no heartbeats. Its link counts as down if those to all peers in its site are. */
+    private @Nullable Peer findSiteRelay(int memberId) {
+        Member member = topology.findMember(memberId);
+        Peer relay = null;
+        for (Peer peer : topology.getPeers()) {
+            if (member != null && peer.getSite() == member.getSite()) {
+                if (peer.isLinked) {
+                    return null;
+                }
+                relay = relay == null ? findRelay(peer.getMemberId()) : relay;
+            }
+        }
+        return relay;
     }
 
     /** Sends {@code message} over the direct link to a peer that is otherwise reached through a relay. */

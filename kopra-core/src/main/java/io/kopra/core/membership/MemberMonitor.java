@@ -12,6 +12,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The controller's view of all members. It probes them, since most are not its peers and send it no heartbeats. */
 final class MemberMonitor {
@@ -44,6 +45,9 @@ final class MemberMonitor {
     private final MembershipSender sender;
     private final Map<Integer, MemberView> views = new HashMap<>();
 
+    /** By site, when all its members were last down. Their replacement delay starts no earlier. */
+    private final Map<Integer, Long> outageEndNanosBySite = new HashMap<>();
+
     MemberMonitor(NodeRuntime runtime, Topology topology, MembershipSender sender) {
         this.runtime = runtime;
         this.topology = topology;
@@ -65,6 +69,7 @@ final class MemberMonitor {
                 .filter(view -> nowNanos >= view.admissionExpiryNanos)
                 .forEach(view -> view.admissionToken = 0);
         boolean hasApplicant = views.values().stream().anyMatch(view -> view.admissionToken != 0);
+        recordSiteOutages(nowNanos);
         boolean hasProbed = false;
         for (Member member : topology.getShardMap().getMembersList()) {
             MemberView view = getView(member.getMemberId());
@@ -80,6 +85,31 @@ final class MemberMonitor {
             }
         }
         return hasProbed;
+    }
+
+    private void recordSiteOutages(long nowNanos) {
+        topology.getShardMap().getMembersList().stream()
+                .collect(Collectors.toMap(
+                        Member::getSite,
+                        member -> isDown(getView(member.getMemberId()), nowNanos),
+                        Boolean::logicalAnd))
+                .forEach((site, isDown) -> {
+                    if (isDown) {
+                        outageEndNanosBySite.put(site, nowNanos);
+                    }
+                });
+    }
+
+    private boolean isDown(MemberView view, long nowNanos) {
+        return view.silentSinceNanos
+                <= nowNanos - DOWN_LEASES * runtime.intervals().leaseNanos();
+    }
+
+    private boolean isDead(int memberId, MemberView view, long nowNanos) {
+        Member member = topology.findMember(memberId);
+        return member != null
+                && Math.max(view.silentSinceNanos, outageEndNanosBySite.getOrDefault(member.getSite(), Long.MIN_VALUE))
+                        <= nowNanos - getReplacementNanos();
     }
 
     void handleReport(int memberId, MemberReport report) {
@@ -113,11 +143,9 @@ final class MemberMonitor {
 
     Observations collectObservations() {
         long nowNanos = runtime.getNowNanos();
-        long downNanos = DOWN_LEASES * runtime.intervals().leaseNanos();
         Observations observations =
                 new Observations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>());
         views.forEach((memberId, view) -> {
-            long silentNanos = nowNanos - view.silentSinceNanos;
             if (view.epochToken != 0) {
                 observations.epochTokens().put(memberId, view.epochToken);
             }
@@ -125,9 +153,9 @@ final class MemberMonitor {
                 observations.admissionTokens().put(memberId, view.admissionToken);
             } else if (nowNanos < view.liveUntilNanos) {
                 observations.liveReports().put(memberId, view.report);
-            } else if (silentNanos >= downNanos) {
+            } else if (isDown(view, nowNanos)) {
                 observations.downIds().add(memberId);
-                if (silentNanos >= getReplacementNanos()) {
+                if (isDead(memberId, view, nowNanos)) {
                     observations.deadIds().add(memberId);
                 }
             }

@@ -107,6 +107,7 @@ public final class GroupExport {
                 RowSpace.DEAD_LETTERS,
                 RowSpace.TRANSACTION_IDS,
                 RowSpace.getRestoredIdSpace(state),
+                RowSpace.SENT_MESSAGE_MARKERS,
                 RowSpace.getUserSpace(state));
     }
 

@@ -10,8 +10,11 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.LastRestore;
+import io.kopra.core.proto.SentMessageMarker;
 import io.kopra.core.proto.TransactionRecord;
 import io.kopra.core.proto.UndoPolicy;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Transaction ids across a restore (journal/restored-ids.md). The backup's records are staged and switched with its
  * rows, so they name exactly the transactions whose effects those rows contain. The group's own records from before the
  * restore stay in place: a refusal remains valid, and a commit that the backup lacks has been undone.
+ *
+ * <p>The receivers have the messages of a named id if it executed after the last restore of the cluster, or if the
+ * backup of that restore had them. The next restore deletes the backup's records, so each such id also gets a marker.
  */
 final class RestoredTransactions {
     private static final RequestError UNDONE =
@@ -27,6 +33,9 @@ final class RestoredTransactions {
 
     private static final RequestError NOT_IN_BACKUP = KopraException.createError(
             ErrorCode.TRANSACTION_ID_TOO_OLD, "The group was restored from a backup without generated transaction ids");
+
+    /** The lowest creation time that the bytes of a named id would have. */
+    private static final long NAMED_ID_MILLIS = 0xFFL << 40;
 
     private RestoredTransactions() {}
 
@@ -37,6 +46,9 @@ final class RestoredTransactions {
     static @Nullable TransactionRecord applyUndoPolicy(TransactionId id, TransactionRecord record, GroupState state) {
         LastRestore restore = state.getLastRestore();
         UndoPolicy policy = record.getUndoPolicy();
+        if (isPlaceholder(id, record)) {
+            return restore.getClusterRestoreStartPosition() == 0 ? record : null;
+        }
         if (record.getPosition() >= restore.getPosition()
                 || record.hasError()
                 || policy == UndoPolicy.UNDO_POLICY_KEEP) {
@@ -45,19 +57,40 @@ final class RestoredTransactions {
         if (!id.isNamed()) {
             return createRefusal(restore.getHasGeneratedIds() ? UNDONE : NOT_IN_BACKUP, record.getPosition());
         }
-        boolean hasSurvivingMessages =
-                policy != UndoPolicy.UNDO_POLICY_EXECUTE && record.getPosition() >= restore.getClusterRestorePosition();
+        // Without markers, only its restored records showed which ids the last restore of the cluster kept.
+        boolean mayBeInClusterBackup = restore.getClusterRestoreStartPosition() == 0
+                && restore.getPosition() > restore.getClusterRestorePosition();
+        boolean hasSurvivingMessages = policy != UndoPolicy.UNDO_POLICY_EXECUTE
+                && (record.getPosition() >= restore.getClusterRestorePosition() || mayBeInClusterBackup);
         return hasSurvivingMessages ? createRefusal(UNDONE, record.getPosition()) : null;
     }
 
+    /** Returns the refusal of {@code id}, which no record keeps from executing, if its marker is in effect. */
+    static @Nullable TransactionRecord findMarkerRefusal(TransactionId id, EvaluationContext context) {
+        if (!id.isNamed() || !context.state().hasLastRestore()) {
+            return null;
+        }
+        long position = findEffectivePosition(readMarker(id, context), context.state());
+        return position == 0 ? null : createRefusal(UNDONE, position);
+    }
+
     /** Stages the records of {@code chunk}. Throws {@code INVALID_REQUEST} if one is malformed. */
-    static void stageRecords(RestoreChunk chunk, EntryBuilder entry) {
+    static void stageRecords(RestoreChunk chunk, Authority authority, EntryBuilder entry) {
         GroupState backupState = parseInput(GroupState.parser(), chunk.getStoredState(), "stored_state");
+        checkFloor(backupState.getTransactionFloorMillis(), authority, entry.getContext());
         for (Row row : chunk.getTransactionRowsList()) {
-            if (!RowSpace.isTransactionKey(row.getKey(), backupState)) {
+            boolean isMarker = RowSpace.SENT_MESSAGE_MARKERS.containsKey(row.getKey());
+            if (!isMarker && !RowSpace.isTransactionKey(row.getKey(), backupState)) {
                 throw new KopraException(ErrorCode.INVALID_REQUEST, "transaction_rows has a key of another row space");
             }
             TransactionId id = new TransactionId(RowSpace.decodeKey(row.getKey()));
+            if (isMarker) {
+                SentMessageMarker marker = parseInput(SentMessageMarker.parser(), row.getValue(), "transaction_rows");
+                if (findEffectivePosition(marker, backupState) != 0) {
+                    writeMarker(id, entry);
+                }
+                continue;
+            }
             TransactionRecord record = parseInput(TransactionRecord.parser(), row.getValue(), "transaction_rows");
             // The copied group's own restored records follow in key order, and overwrite these.
             if (RowSpace.TRANSACTION_IDS.containsKey(row.getKey())) {
@@ -69,17 +102,72 @@ final class RestoredTransactions {
         }
     }
 
+    /** A floor is never lowered. Only an admin may raise it above the clock, which may be behind during a restore. */
+    private static void checkFloor(long floorMillis, Authority authority, EvaluationContext context) {
+        if (floorMillis < 0 || floorMillis >= NAMED_ID_MILLIS) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "stored_state has an invalid transaction_floor_millis=" + Long.toUnsignedString(floorMillis));
+        }
+        if (!authority.getIsPrivileged()
+                && floorMillis > Math.max(context.wallMillis(), context.state().getTransactionFloorMillis())) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    ("The backup has transaction_floor_millis=%d, after the leader's wall clock of %d ms."
+                                    + " Correct that clock, or restore with an admin certificate")
+                            .formatted(floorMillis, context.wallMillis()));
+        }
+    }
+
     private static void stageRecord(TransactionId id, TransactionRecord record, EntryBuilder entry) {
         EvaluationContext context = entry.getContext();
         entry.addMutation(RowSpace.getStagingIdSpace(context.state()).createPut(id.bytes(), record.toByteString()));
+        if (!id.isNamed() || record.getUndoPolicy() != UndoPolicy.UNDO_POLICY_REFUSE) {
+            return;
+        }
         // The next restore deletes the restored records, after which this id must still not execute.
-        if (id.isNamed()
-                && record.getUndoPolicy() == UndoPolicy.UNDO_POLICY_REFUSE
-                && TransactionRecords.findRecord(id, context) == null) {
-            TransactionRecord refusal =
-                    createRefusal(record.hasError() ? record.getError() : UNDONE, context.getClientPosition());
+        if (!record.hasError() || isPlaceholder(id, record)) {
+            writeMarker(id, entry);
+        } else if (TransactionRecords.findRecord(id, context) == null) {
+            TransactionRecord refusal = createRefusal(record.getError(), context.getClientPosition());
             entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(id.bytes(), refusal.toByteString()));
         }
+    }
+
+    /**
+     * Returns whether {@code record} stands for an undone commit whose messages survive, and is no refusal of {@code id}
+     * itself. Release 0.2.0 stored these in place of markers.
+     */
+    private static boolean isPlaceholder(TransactionId id, TransactionRecord record) {
+        RequestError error = record.getError();
+        return id.isNamed()
+                && error.getCode() == UNDONE.getCode()
+                && (error.equals(UNDONE) || error.getMessage().isEmpty());
+    }
+
+    private static void writeMarker(TransactionId id, EntryBuilder entry) {
+        GroupState state = entry.getContext().state();
+        SentMessageMarker.Builder marker = SentMessageMarker.newBuilder().setPosition(entry.getPosition());
+        if (state.hasLastRestore()) {
+            marker.setPreviousPosition(findEffectivePosition(readMarker(id, entry.getContext()), state));
+        }
+        entry.addMutation(RowSpace.SENT_MESSAGE_MARKERS.createPut(
+                id.bytes(), marker.build().toByteString()));
+    }
+
+    private static SentMessageMarker readMarker(TransactionId id, EvaluationContext context) {
+        ByteString value = context.rows().getValue(RowSpace.SENT_MESSAGE_MARKERS.encodeKey(id.bytes()));
+        return value == null
+                ? SentMessageMarker.getDefaultInstance()
+                : StoredMessages.parseMessage(SentMessageMarker.parser(), value);
+    }
+
+    /** Returns 0 unless the marker lies between the start of the last cluster restore and the last switch of rows. */
+    private static long findEffectivePosition(SentMessageMarker marker, GroupState state) {
+        LastRestore restore = state.getLastRestore();
+        long position =
+                marker.getPosition() <= restore.getPosition() ? marker.getPosition() : marker.getPreviousPosition();
+        return position >= restore.getClusterRestoreStartPosition() ? position : 0;
     }
 
     /** Marks every earlier record as from before a restore. {@code entry} has already exchanged the row spaces. */
@@ -93,16 +181,13 @@ final class RestoredTransactions {
                 .setPosition(entry.getPosition())
                 .setHasGeneratedIds(lastChunk.hasStoredState());
         if (lastChunk.getIsClusterRestore()) {
-            restore.setClusterRestorePosition(entry.getPosition());
+            restore.setClusterRestorePosition(entry.getPosition())
+                    .setClusterRestoreStartPosition(state.getStagingStartPosition());
         }
         state.setHighestTransactionMillis(
                 Math.max(state.getHighestTransactionMillis(), backupState.getHighestTransactionMillis()));
         // The restored rows contain the effects of the ids that the copied group had forgotten.
-        TransactionRecords.deleteRecordsBefore(
-                Math.min(
-                        backupState.getTransactionFloorMillis(),
-                        entry.getContext().wallMillis()),
-                entry);
+        TransactionRecords.deleteRecordsBefore(backupState.getTransactionFloorMillis(), entry);
     }
 
     private static TransactionRecord createRefusal(RequestError error, long position) {

@@ -54,10 +54,13 @@ final class Restores {
         if (chunk.getChunkIndex() == 0 && progress != null) {
             clearStagingSpaces(entry);
         }
+        if (chunk.getChunkIndex() == 0) {
+            entry.getState().setStagingStartPosition(entry.getPosition());
+        }
         for (Row row : chunk.getRowsList()) {
             entry.addMutation(stagingSpace.createPut(row.getKey(), row.getValue()));
         }
-        RestoredTransactions.stageRecords(chunk, entry);
+        RestoredTransactions.stageRecords(chunk, authority, entry);
         if (chunk.getIsLast()) {
             switchSpaces(chunk, entry);
         }
@@ -81,7 +84,7 @@ final class Restores {
             ResultEraser.startErasure(entry);
         }
         RestoredTransactions.switchRecords(lastChunk, entry);
-        state.getLastRestoreBuilder().setRestoreId(lastChunk.getRestoreId());
+        state.clearStagingStartPosition().getLastRestoreBuilder().setRestoreId(lastChunk.getRestoreId());
     }
 
     private static void clearStagingSpaces(EntryBuilder entry) {
@@ -95,6 +98,7 @@ final class Restores {
         if (entry.readValue(RowSpace.RESTORE, PROGRESS_KEY) != null) {
             clearStagingSpaces(entry);
             entry.addMutation(RowSpace.RESTORE.createDelete(PROGRESS_KEY));
+            entry.getState().clearStagingStartPosition();
         }
     }
 

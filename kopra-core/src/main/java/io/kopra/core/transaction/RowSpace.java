@@ -36,6 +36,8 @@ public enum RowSpace {
     RESTORED_IDS(10),
     /** The same for {@link #USER_ALTERNATE}. */
     RESTORED_IDS_ALTERNATE(11),
+    /** From a named transaction id to its {@code SentMessageMarker}. */
+    SENT_MESSAGE_MARKERS(12),
     /** What rows were at the cut of a backup; see {@link CutRows}. */
     BEFORE_IMAGES(32);
 

@@ -153,10 +153,11 @@ final class TransactionRecords {
                                 .build();
             }
         }
-        return record == null
-                ? null
-                : RestoredTransactions.applyUndoPolicy(
-                        id, record.getPosition() < deletionPosition ? ResultEraser.eraseRecord(record) : record, state);
+        if (record != null) {
+            record = RestoredTransactions.applyUndoPolicy(
+                    id, record.getPosition() < deletionPosition ? ResultEraser.eraseRecord(record) : record, state);
+        }
+        return record != null ? record : RestoredTransactions.findMarkerRefusal(id, context);
     }
 
     private static @Nullable TransactionRecord readRecord(RowSpace space, TransactionId id, EvaluationContext context) {

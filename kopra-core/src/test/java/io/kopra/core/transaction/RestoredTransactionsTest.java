@@ -11,6 +11,8 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
+import io.kopra.api.KopraException;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
@@ -19,6 +21,8 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.TransactionRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -91,6 +95,103 @@ class RestoredTransactionsTest {
 
         assertThat(submitForCode(newGroup, send)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
         assertThat(newGroup.state.getOutboxMessageCount()).isZero();
+    }
+
+    @Test
+    void refusesANamedIdWhoseMessagesAClusterRestoreKept() {
+        RestoreChunk.Builder olderBackup = group.createBackup();
+        Call send = createNamedCall("send", createSend("", List.of("receiver")));
+        group.submitCall(send);
+
+        group.restoreBackup(group.createBackup().setIsClusterRestore(true));
+        group.restoreBackup(olderBackup);
+
+        assertThat(submitForCode(group, send)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+    }
+
+    @Test
+    void executesANamedIdThatALaterClusterRestoreUndid() {
+        RestoreChunk.Builder olderBackup = group.createBackup();
+        Call send = createNamedCall("send", createSend("", List.of("receiver")));
+        group.submitCall(send);
+        TestGroup newGroup = new TestGroup();
+
+        newGroup.restoreBackup(group.createBackup().setIsClusterRestore(true));
+        newGroup.restoreBackup(olderBackup.setIsClusterRestore(true));
+
+        assertThat(newGroup.submitCall(send).hasError()).isFalse();
+        assertThat(newGroup.state.getOutboxMessageCount()).isOne();
+    }
+
+    @Test
+    void refusesANamedIdIfAClusterRestoreOfAnEarlierReleaseMayHaveKeptItsMessages() {
+        RestoreChunk.Builder olderBackup = group.createBackup();
+        Call send = createNamedCall("send", createSend("", List.of("receiver")));
+        group.submitCall(send);
+        group.restoreBackup(olderBackup.clone().setIsClusterRestore(true));
+        GroupState.Builder earlierState = group.state.toBuilder();
+        earlierState.getLastRestoreBuilder().clearClusterRestoreStartPosition();
+        group.state = earlierState.build();
+
+        group.restoreBackup(olderBackup);
+
+        assertThat(submitForCode(group, send)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+    }
+
+    @Test
+    void clusterRestoreExpiresThePlaceholderOfAnEarlierRelease() {
+        RestoreChunk.Builder olderBackup = group.createBackup();
+        Call send = createNamedCall("send", createSend("", List.of("receiver")));
+        TransactionRecord placeholder = TransactionRecord.newBuilder()
+                .setError(KopraException.createError(
+                        ErrorCode.TRANSACTION_UNDONE, "A restore of the group undid the transaction"))
+                .build();
+        EntryBuilder entry = new EntryBuilder(group.createContext());
+        entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(
+                TransactionId.fromName("send").bytes(), placeholder.toByteString()));
+        group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
+
+        group.restoreBackup(olderBackup);
+        assertThat(submitForCode(group, send)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+        group.restoreBackup(olderBackup.setIsClusterRestore(true));
+
+        assertThat(group.submitCall(send).hasError()).isFalse();
+    }
+
+    @Test
+    void keepsTheFloorOfABackupThatIsAheadOfTheClock() {
+        long floorMillis = TestGroup.START_MILLIS - 1_000;
+        RestoreChunk.Builder backup = createBackupWithFloor(floorMillis);
+        group.wallMillis = floorMillis - 3_000_000;
+
+        assertThat(group.restoreBackup(backup).getError().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(restoreAsAdmin(backup).hasError()).isFalse();
+        group.wallMillis = TestGroup.START_MILLIS;
+
+        Call forgotten = createCall(createPut("key", "1")
+                .setTransactionId(TestCalls.createId(floorMillis - 1))
+                .setIsResend(true));
+        assertThat(submitForCode(group, forgotten)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+    }
+
+    @Test
+    void refusesAFloorAmongTheNamedIds() {
+        assertThat(restoreAsAdmin(createBackupWithFloor(0xFFL << 40)).getError().getCode())
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    private RestoreChunk.Builder createBackupWithFloor(long floorMillis) {
+        return group.createBackup()
+                .setStoredState(GroupState.newBuilder()
+                        .setTransactionFloorMillis(floorMillis)
+                        .build()
+                        .toByteString());
+    }
+
+    private Response restoreAsAdmin(RestoreChunk.Builder backup) {
+        return group.submitCall(createCall(createCommit().setRestoreChunk(backup)).toBuilder()
+                .setIsPrivileged(true)
+                .build());
     }
 
     @Test

@@ -109,6 +109,7 @@ public final class TestGroup implements RowReader {
                         .getRowsList())
                 .addAllTransactionRows(listStoredRows(RowSpace.TRANSACTION_IDS))
                 .addAllTransactionRows(listStoredRows(RowSpace.getRestoredIdSpace(state)))
+                .addAllTransactionRows(listStoredRows(RowSpace.SENT_MESSAGE_MARKERS))
                 .setStoredState(state.toByteString())
                 .setIsLast(true);
     }

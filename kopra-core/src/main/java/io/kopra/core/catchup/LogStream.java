@@ -41,6 +41,31 @@ public final class LogStream {
 
     private static final int SATURATED_CPU_PERCENT = 90;
 
+    /** The group in which the last page ended, and how many entries it had left after its first page. */
+    static final class GroupLag {
+        private String groupId = "";
+        private long initialLagCount;
+
+        /** Leaves a group whose log grows faster than it is read. Its fetches are larger than pages. */
+        LogCursor chooseNextCursor(LogPage page) {
+            LogCursor cursor = page.getNextCursor();
+            if (cursor.getPosition() == 0) {
+                return cursor;
+            }
+            GroupLog log = page.getLogsList().getLast();
+            long lagCount = log.getCommitPosition() - cursor.getPosition();
+            if (!log.getGroupId().equals(groupId)) {
+                groupId = log.getGroupId();
+                initialLagCount = lagCount;
+            }
+            return lagCount <= initialLagCount
+                    ? cursor
+                    : LogCursor.newBuilder()
+                            .setGroupKey(StoreKeys.createSuccessorKey(cursor.getGroupKey()))
+                            .build();
+        }
+    }
+
     /** The progress through one slice, which has one page in flight at a time. */
     private static final class Transfer {
         final ShardSlice slice;
@@ -53,10 +78,7 @@ public final class LogStream {
         int timeoutCount;
         int pageCount;
 
-        /** The group in which the last page ended, and how many entries it had left after its first page. */
-        String unfinishedGroupId = "";
-
-        long initialLagCount;
+        final GroupLag lag = new GroupLag();
 
         Transfer(ShardSlice slice, int sourceIndex) {
             this.slice = slice;
@@ -275,26 +297,7 @@ public final class LogStream {
                 source.getSite(),
                 page.getLogsList(),
                 pacer.getRate()::recordPageDelay,
-                () -> finishPage(transfer, page.hasNextCursor() ? chooseNextCursor(transfer, page) : null));
-    }
-
-    /** Leaves a group whose log grows faster than it is read. Its fetches are larger than pages. */
-    private static LogCursor chooseNextCursor(Transfer transfer, LogPage page) {
-        LogCursor cursor = page.getNextCursor();
-        if (cursor.getPosition() == 0) {
-            return cursor;
-        }
-        GroupLog log = page.getLogsList().getLast();
-        long lagCount = log.getCommitPosition() - cursor.getPosition();
-        if (!log.getGroupId().equals(transfer.unfinishedGroupId)) {
-            transfer.unfinishedGroupId = log.getGroupId();
-            transfer.initialLagCount = lagCount;
-        }
-        return lagCount <= transfer.initialLagCount
-                ? cursor
-                : LogCursor.newBuilder()
-                        .setGroupKey(StoreKeys.createSuccessorKey(cursor.getGroupKey()))
-                        .build();
+                () -> finishPage(transfer, page.hasNextCursor() ? transfer.lag.chooseNextCursor(page) : null));
     }
 
     private void finishPage(Transfer transfer, @Nullable LogCursor nextCursor) {

@@ -72,7 +72,7 @@ public final class ReplyQueue {
 
     /**
      * @param budget covers the replies that are being built
-     * @param maxPendingBytes no reply starts while those that are being built or are retained have this size
+     * @param maxPendingBytes no reply starts while those that are being built or are retained have this size, or those on all links
      * @param maxLinkBytes no reply starts while this many bytes wait for its link
      */
     ReplyQueue(
@@ -122,7 +122,14 @@ public final class ReplyQueue {
                 queue.runningKeys.add(request.key());
                 queue.isReserving = true;
                 budget.reserveBytes(request.copyCount() * request.maxReplyBytes(), reservation -> {
-                    request.onAdmitted().accept(new Permit(queue, request, reservation));
+                    // The replies to other peers may have taken the capacity during the wait.
+                    if (hasCapacity(queue)) {
+                        request.onAdmitted().accept(new Permit(queue, request, reservation));
+                    } else {
+                        queue.runningKeys.remove(request.key());
+                        queue.waitingRequests.putFirst(request.key(), first);
+                        reservation.releaseBytes();
+                    }
                     queue.isReserving = false;
                     admitRequests(queue);
                 });
@@ -137,7 +144,17 @@ public final class ReplyQueue {
         long linkBytes = linkBytesByMemberId.applyAsLong(queue.memberId);
         return linkBytes < maxLinkBytes
                 && linkBytes + queue.pendingBytes < MAX_PEER_BYTES
-                && pendingBytes < maxPendingBytes;
+                && pendingBytes < maxPendingBytes
+                && countUnsentBytes() < maxPendingBytes;
+    }
+
+    /** Returns the size of the queues of the links that have taken a large reply. Each peer has a link of its own. */
+    private long countUnsentBytes() {
+        long byteCount = 0;
+        for (PeerQueue queue : queues.values()) {
+            byteCount += queue.repeatNanosByKey.isEmpty() ? 0 : linkBytesByMemberId.applyAsLong(queue.memberId);
+        }
+        return byteCount;
     }
 
     private void schedulePoll(PeerQueue queue) {

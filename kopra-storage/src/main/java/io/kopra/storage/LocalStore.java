@@ -41,6 +41,7 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
                     GroupStoreSettings.fromMemory(memoryBytes - indexMemoryBytes),
                     new StoreResources(
                             LocalWalDirectory.createForSyncedFiles(pagesPath),
+                            pagesPath.toFile()::getUsableSpace,
                             index,
                             new NativeMemory(pagesPath.resolve("spill")),
                             InstantSource.system(),

@@ -34,7 +34,7 @@ final class ReplayWriter {
         runProgress = progress;
         if (writes.stream().anyMatch(ReplayWriter::isReadByReplay)) {
             flushWrites();
-        } else if (runBytes >= BatchQueue.MAX_RUN_BYTES) {
+        } else if (runBytes >= BatchQueue.MAX_RUN_BYTES || store.needsSmallWrites()) {
             startRun();
         }
     }

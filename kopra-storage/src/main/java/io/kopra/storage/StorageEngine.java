@@ -108,6 +108,11 @@ public final class StorageEngine implements Closeable {
         appliedProgress = progress;
     }
 
+    /** See {@link OrderedStore#needsSmallWrites}. */
+    boolean needsSmallWrites() {
+        return store.needsSmallWrites();
+    }
+
     /** Reuses the segments that flushes have made obsolete, bounds the WAL by a flush, and prepares the next segment. */
     public void runMaintenance() throws IOException {
         StoreProgress applied = appliedProgress;

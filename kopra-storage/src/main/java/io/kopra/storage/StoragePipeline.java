@@ -1,5 +1,6 @@
 package io.kopra.storage;
 
+import com.google.common.collect.Lists;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.storage.BatchQueue.Submission;
@@ -155,9 +156,11 @@ final class StoragePipeline {
         for (List<Submission> run = applyQueue.takeRun();
                 !run.isEmpty() && !hasFailed.get();
                 run = applyQueue.takeRun()) {
-            List<StorageBatch> batches = extractBatches(run);
-            if (!retryWhileDiskFull(() -> engine.applyBatches(batches))) {
-                return;
+            for (List<Submission> part : Lists.partition(run, engine.needsSmallWrites() ? 1 : run.size())) {
+                List<StorageBatch> batches = extractBatches(part);
+                if (!retryWhileDiskFull(() -> engine.applyBatches(batches))) {
+                    return;
+                }
             }
             unwrittenBatchCount.addAndGet(-run.size());
             scheduleCallbacks(run, Submission::onWritten);

@@ -22,6 +22,7 @@ public final class FaultyDirectory implements WalDirectory {
     private boolean failsNextSync;
     private boolean ignoresSyncs;
     private boolean isFull;
+    private long capacityBytes = Long.MAX_VALUE;
 
     /** Lets {@code operationCount} modifying operations succeed, and fails the next one. */
     public synchronized void scheduleFailure(long operationCount) {
@@ -38,6 +39,15 @@ public final class FaultyDirectory implements WalDirectory {
 
     public synchronized void setFull(boolean isFull) {
         this.isFull = isFull;
+    }
+
+    public synchronized void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    public synchronized long measureFreeBytes() {
+        return capacityBytes
+                - files.values().stream().mapToLong(MemoryFile::getSizeBytes).sum();
     }
 
     /** Returns the content of a file, which the caller may change. */
@@ -121,7 +131,7 @@ public final class FaultyDirectory implements WalDirectory {
                 countOperation();
                 int endOffset = (int) offset + source.remaining();
                 if (endOffset > content.length) {
-                    if (isFull) {
+                    if (isFull || endOffset - content.length > measureFreeBytes()) {
                         throw new DiskFullException("Injected full disk");
                     }
                     content = Arrays.copyOf(content, endOffset);

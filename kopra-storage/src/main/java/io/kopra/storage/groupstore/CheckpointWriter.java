@@ -4,7 +4,6 @@ import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -53,13 +52,14 @@ final class CheckpointWriter {
             PageReader reader,
             RootIndex roots,
             Generation generation,
+            Memtable memtable,
             Memtable victimKeys,
             CheckpointOutput output) {
         this.settings = settings;
         this.reader = reader;
         this.roots = roots;
         this.previous = generation.checkpoint();
-        this.memtable = Objects.requireNonNull(generation.frozen());
+        this.memtable = memtable;
         this.nextMemtable = generation.active();
         this.victimKeys = victimKeys;
         this.output = output;

@@ -1,11 +1,13 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.util.concurrent.Runnables;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.wal.BlockBuffer;
 import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -78,9 +80,42 @@ final class Checkpointer {
     /**
      * Writes and publishes the checkpoint of the frozen memtable, which ends at {@code progress}.
      *
+     * @throws DiskFullException after undoing its work, also if its segments would exceed {@code maxBytes}
+     */
+    void writeCheckpoint(StoreProgress progress, CleaningPolicy.Plan plan, long maxBytes, Runnable pauseAction)
+            throws IOException {
+        segments.limitNewBytes(maxBytes);
+        Memtable frozen = Objects.requireNonNull(generations.getCurrent().frozen());
+        writeCheckpoint(frozen, progress, plan, resources.clock().millis(), pauseAction);
+    }
+
+    /**
+     * Writes and publishes a checkpoint that only moves the live pages of {@code victims}, and leaves both memtables alone.
+     *
      * @throws DiskFullException after undoing its work
      */
-    void writeCheckpoint(StoreProgress progress, CleaningPolicy.Plan plan, Runnable pauseAction) throws IOException {
+    void cleanSegments(List<Segment> victims) throws IOException {
+        segments.limitNewBytes(Long.MAX_VALUE);
+        // Hidden rows move too, so the new segments must expire when the old ones would have.
+        long creationMillis = victims.stream()
+                .mapToLong(victim -> victim.usage.creationMillis())
+                .min()
+                .orElseThrow();
+        writeCheckpoint(
+                new Memtable(new MemtableMemory(MemorySource.HEAP, 0), 0),
+                committedProgress,
+                new CleaningPolicy.Plan(victims, true, false),
+                creationMillis,
+                Runnables.doNothing());
+    }
+
+    private void writeCheckpoint(
+            Memtable memtable,
+            StoreProgress progress,
+            CleaningPolicy.Plan plan,
+            long creationMillis,
+            Runnable pauseAction)
+            throws IOException {
         MemtableMemory keyMemory = new MemtableMemory(resources.memory(), settings.memtableBytes());
         Memtable victimKeys = new Memtable(keyMemory, plan.victims().isEmpty() ? 0 : settings.memtableBytes());
         try (IndexStore.Batch batch = resources.index().startBatch()) {
@@ -93,16 +128,16 @@ final class Checkpointer {
                     .forEach(victim -> victim.setReadAhead(true));
             Generation generation = generations.getCurrent();
             int number = generation.checkpoint().number() + 1;
-            long nowMillis = resources.clock().millis();
             CheckpointOutput output = new CheckpointOutput(
-                    new SegmentWriter(segments, deltaBuffer, settings.segmentBytes(), number, nowMillis),
-                    new SegmentWriter(segments, treeBuffer, settings.segmentBytes(), number, nowMillis),
-                    new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, nowMillis),
+                    new SegmentWriter(segments, deltaBuffer, settings.segmentBytes(), number, creationMillis),
+                    new SegmentWriter(segments, treeBuffer, settings.segmentBytes(), number, creationMillis),
+                    new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, creationMillis),
                     batch,
                     victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
                     plan.foldsEagerly());
 
-            CheckpointWriter writer = new CheckpointWriter(settings, reader, roots, generation, victimKeys, output);
+            CheckpointWriter writer =
+                    new CheckpointWriter(settings, reader, roots, generation, memtable, victimKeys, output);
             writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
 
@@ -115,7 +150,7 @@ final class Checkpointer {
             committedProgress = progress;
             generations.publishGeneration(new Generation(
                     generation.active(),
-                    null,
+                    memtable.equals(generation.frozen()) ? null : generation.frozen(),
                     new Checkpoint(number, resources.index().openView())));
             writer.evictFreedPages();
         } catch (DiskFullException e) {

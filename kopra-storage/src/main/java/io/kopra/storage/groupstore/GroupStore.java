@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -44,6 +45,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     private final Generations generations;
     private final Checkpointer checkpointer;
     private final CleaningPolicy cleaningPolicy;
+    private final SpaceBudget spaceBudget;
     private final Semaphore maintenanceSignal = new Semaphore(0);
 
     /** Guards the checkpointer and changes of the generation. Fair, so that a stalled write precedes the next cleaning. */
@@ -57,6 +59,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     private long lastCheckpointMillis;
     private long lastPlanMillis;
     private boolean wasOutOfSpace;
+    private boolean hasRunMaintenance;
     private int erasedSegmentNumber;
     private int erasureCheckpointNumber;
     private volatile boolean isFlushRequested;
@@ -89,6 +92,7 @@ public final class GroupStore implements OrderedStore, Closeable {
                         new Checkpoint(0, resources.index().openView())));
         this.checkpointer = new Checkpointer(settings, resources, generations, roots, reader, appliedProgress);
         this.cleaningPolicy = new CleaningPolicy(settings);
+        this.spaceBudget = new SpaceBudget(settings, segments, resources.freeBytes());
         this.lastCheckpointMillis = resources.clock().millis();
     }
 
@@ -110,12 +114,17 @@ public final class GroupStore implements OrderedStore, Closeable {
         return store;
     }
 
-    /** Waits for a checkpoint, or writes it, only if two memtables are full. */
+    /** Waits for a checkpoint, or writes it, only if two memtables are full or have used their disk space. */
     @Override
     public void applyWrites(List<StoreWrite> writes, StoreProgress progress) throws IOException {
         if (isMemtableFull()) {
             isWriteStalled = generations.getCurrent().frozen() != null;
             runExclusively(this::replaceFullMemtable);
+            isWriteStalled = false;
+            maintenanceSignal.release();
+        } else if (hasExhaustedSpaceBudget()) {
+            isWriteStalled = generations.getCurrent().frozen() != null;
+            runExclusively(this::replaceMemtableForSpace);
             isWriteStalled = false;
             maintenanceSignal.release();
         }
@@ -127,6 +136,11 @@ public final class GroupStore implements OrderedStore, Closeable {
                 appliedProgress = progress;
             });
         }
+    }
+
+    @Override
+    public boolean needsSmallWrites() {
+        return spaceBudget.isTight();
     }
 
     @Override
@@ -163,6 +177,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     public void runMaintenance(boolean isDiskFull, Runnable pauseAction) throws IOException {
         try {
             runExclusively(() -> {
+                hasRunMaintenance = true;
                 segments.deleteOrphans();
                 checkpointer.completeCheckpoints();
                 writeDueCheckpoint(isDiskFull, () -> {
@@ -273,12 +288,46 @@ public final class GroupStore implements OrderedStore, Closeable {
         }
     }
 
-    private void writeDueCheckpoint(boolean isDiskFull, Runnable pauseAction) throws IOException {
-        if (wasOutOfSpace && !hasElapsed(lastCheckpointMillis, FULL_DISK_INTERVAL)) {
+    private boolean hasExhaustedSpaceBudget() {
+        synchronized (writeLock) {
+            return spaceBudget.isExhaustedBy(generations.getCurrent().active());
+        }
+    }
+
+    private void replaceMemtableForSpace() throws IOException {
+        if (!hasExhaustedSpaceBudget()) {
             return;
         }
-        boolean isErasing =
-                segments.getLiveSegments().stream().limit(1).anyMatch(oldest -> oldest.number <= erasedSegmentNumber);
+        try {
+            if (generations.getCurrent().frozen() != null) {
+                if (isWaitingForSpace()) {
+                    throw new DiskFullException("No disk space for a checkpoint");
+                }
+                // Tombstones that collect in deltas would be folded all at once, beyond any budget.
+                writeFrozenMemtable(new CleaningPolicy.Plan(List.of(), false, !wasOutOfSpace), NO_PAUSE);
+            }
+            freezeMemtable();
+        } catch (DiskFullException e) {
+            // A replay cannot wait, so it goes on while the memtable has room.
+            if (hasRunMaintenance) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean isWaitingForSpace() {
+        return wasOutOfSpace && !hasElapsed(lastCheckpointMillis, FULL_DISK_INTERVAL);
+    }
+
+    private boolean isErasing() {
+        return segments.getLiveSegments().stream().limit(1).anyMatch(oldest -> oldest.number <= erasedSegmentNumber);
+    }
+
+    private void writeDueCheckpoint(boolean isDiskFull, Runnable pauseAction) throws IOException {
+        if (isWaitingForSpace()) {
+            return;
+        }
+        boolean isErasing = isErasing();
         boolean isDue = isErasing || isMemtableDue(isDiskFull);
         if (isDue || hasElapsed(lastPlanMillis, isDiskFull ? FULL_DISK_INTERVAL : CLEANING_INTERVAL)) {
             CleaningPolicy.Plan plan = planCleaning(isDiskFull);
@@ -331,11 +380,57 @@ public final class GroupStore implements OrderedStore, Closeable {
     }
 
     private void writeFrozenMemtable(CleaningPolicy.Plan plan, Runnable pauseAction) throws IOException {
+        Memtable frozen = Objects.requireNonNull(generations.getCurrent().frozen());
+        // After cleaning, the plan's victims may be gone.
+        CleaningPolicy.Plan currentPlan =
+                reclaimSpace(frozen) ? new CleaningPolicy.Plan(List.of(), false, plan.foldsEagerly()) : plan;
         lastCheckpointMillis = resources.clock().millis();
         wasOutOfSpace = true;
-        checkpointer.writeCheckpoint(frozenProgress, plan, pauseAction);
+        if (!currentPlan.foldsEagerly() || !spaceBudget.hasSpaceFor(frozen)) {
+            checkpointer.writeCheckpoint(frozenProgress, currentPlan, Long.MAX_VALUE, pauseAction);
+        } else {
+            try {
+                checkpointer.writeCheckpoint(
+                        frozenProgress, currentPlan, spaceBudget.computeMaxBytes(currentPlan.victims()), pauseAction);
+            } catch (DiskFullException e) {
+                // Eager folds also apply the older deltas, which no estimate includes.
+                checkpointer.writeCheckpoint(frozenProgress, CleaningPolicy.Plan.NONE, Long.MAX_VALUE, pauseAction);
+            }
+        }
         wasOutOfSpace = false;
         checkpointer.completeCheckpoints();
+    }
+
+    /**
+     * Cleans, without writing {@code frozen}, until its checkpoint fits or no more space can be freed. After a checkpoint
+     * that found no space it cleans at least once. Returns whether it has cleaned.
+     */
+    private boolean reclaimSpace(Memtable frozen) throws IOException {
+        boolean hasCleaned = false;
+        while ((wasOutOfSpace && !hasCleaned) || !spaceBudget.hasSpaceFor(frozen)) {
+            segments.deleteOrphans();
+            checkpointer.completeCheckpoints();
+            List<Segment> victims = spaceBudget.selectVictims();
+            if (victims.isEmpty()) {
+                break;
+            }
+            long previousFileBytes = segments.getFileBytes();
+            boolean isErasing = isErasing();
+            try {
+                checkpointer.cleanSegments(victims);
+            } catch (DiskFullException e) {
+                break;
+            }
+            hasCleaned = true;
+            if (isErasing) {
+                erasedSegmentNumber = segments.getLastNumber();
+            }
+            checkpointer.completeCheckpoints();
+            if (segments.getFileBytes() >= previousFileBytes) {
+                break;
+            }
+        }
+        return hasCleaned;
     }
 
     private Memtable createMemtable() {

@@ -33,6 +33,9 @@ final class Memtable {
 
     private volatile boolean hasDeletedGroups;
 
+    /** Like the writes, it is guarded by the store's write lock. A range delete counts for each of its ends. */
+    private long rowWriteCount;
+
     Memtable(MemtableMemory blocks, int expectedBytes) {
         int slotCount = IntMath.ceilingPowerOfTwo(Math.max(2, expectedBytes / BYTES_PER_SLOT));
         this.memory = new MemtableBuffer(blocks, GroupTable.measureTable(slotCount) + INITIAL_FREE_BYTES);
@@ -53,6 +56,10 @@ final class Memtable {
 
     int getPublishedBytes() {
         return publishedBytes;
+    }
+
+    long getRowWriteCount() {
+        return rowWriteCount;
     }
 
     boolean hasRowWrites() {
@@ -103,6 +110,7 @@ final class Memtable {
 
     /** Applies {@code mutations}, which were parsed from {@code effects}. Values stay in one copy of that encoding. */
     void writeEffects(GroupKey group, ByteString effects, MutationList mutations) {
+        rowWriteCount += mutations.getCount();
         int effectsOffset = memory.appendBytes(effects);
         int slot = groups.addGroup(group);
         int older = GroupTable.getNewestArray(memory.bytes, slot);
@@ -120,6 +128,7 @@ final class Memtable {
                         effectsOffset + mutations.getValueOffset(index),
                         mutations.getValueBytes(index));
             } else {
+                rowWriteCount++;
                 addSkippedKeys(lists.deleteRange(head, range));
             }
         }
@@ -127,6 +136,7 @@ final class Memtable {
 
     /** Writes a tombstone if {@code value} is null. */
     void writeRow(GroupKey group, byte[] key, @Nullable ByteString value) {
+        rowWriteCount++;
         lists.writeValue(acquireList(groups.addGroup(group)), key, value);
     }
 
@@ -142,6 +152,7 @@ final class Memtable {
     }
 
     void deleteRows(GroupKey group, KeyRange range) {
+        rowWriteCount += 2;
         addSkippedKeys(lists.deleteRange(acquireList(groups.addGroup(group)), range));
     }
 

@@ -13,6 +13,11 @@ public interface OrderedStore {
     /** Applies {@code writes} in order and records {@code progress}, all atomically. One thread at a time calls it. */
     void applyWrites(List<StoreWrite> writes, StoreProgress progress) throws IOException;
 
+    /** Returns whether each call of {@link #applyWrites} should have as few writes as possible, because disk space is short. */
+    default boolean needsSmallWrites() {
+        return false;
+    }
+
     /** Returns the progress of the last flushed write, or {@link StoreProgress#EMPTY}. */
     StoreProgress readFlushedProgress() throws IOException;
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.storage.DataDamageException;
+import io.kopra.storage.DiskFullException;
 import io.kopra.storage.wal.WalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +37,7 @@ final class SegmentSet implements Closeable {
     /** Files that an earlier process wrote for a checkpoint that did not become durable, or had yet to delete. */
     private final SortedSet<Integer> orphanNumbers;
 
+    private final AtomicLong remainingNewBytes = new AtomicLong(Long.MAX_VALUE);
     private int lastNumber;
     private volatile long fileBytes;
     private volatile long garbageBytes;
@@ -87,6 +90,18 @@ final class SegmentSet implements Closeable {
         Segment segment = new Segment(directory, openSegments, lastNumber, checkpointNumber);
         newSegments.add(segment);
         return segment;
+    }
+
+    /** Sets what the next checkpoint may write. */
+    void limitNewBytes(long maxBytes) {
+        remainingNewBytes.set(maxBytes);
+    }
+
+    /** Called before each write to a new segment. */
+    void reserveNewBytes(int byteCount) throws DiskFullException {
+        if (remainingNewBytes.addAndGet(-byteCount) < 0) {
+            throw new DiskFullException("A checkpoint would take the disk space that cleaning needs");
+        }
     }
 
     /** Lets the file of a complete, synced segment be closed. One checkpoint may write more files than can be open. */

@@ -88,6 +88,7 @@ final class SegmentWriter {
 
     /** A failure leaves the writer usable, because other threads of the failed checkpoint may still call it. */
     private void writeBuffer(Segment target) throws IOException {
+        segments.reserveNewBytes(buffer.position());
         target.getFile().writeBlocks(writtenBytes, buffer.slice(0, buffer.position()));
         writtenBytes += buffer.position();
         buffer.clear();

@@ -141,6 +141,10 @@ class GroupStoreCrashTest {
 
         private void setFault(int faultIndex) {
             fixture.directory.setFull(faultIndex == 0);
+            fixture.directory.setCapacityBytes(
+                    faultIndex == 2 || faultIndex == 3
+                            ? fixture.measureFileBytes() + fixture.settings.segmentBytes() * (faultIndex - 1L)
+                            : Long.MAX_VALUE);
             fixture.index.refusesCommits = faultIndex == 1;
             fixture.index.refusesFlushes = faultIndex >= 8;
         }

@@ -30,7 +30,14 @@ final class StoreFixture {
     void openStore() throws IOException {
         store = GroupStore.open(
                 settings,
-                new StoreResources(directory, index, MemorySource.HEAP, () -> now, Runnable::run, readFailures::add));
+                new StoreResources(
+                        directory,
+                        directory::measureFreeBytes,
+                        index,
+                        MemorySource.HEAP,
+                        () -> now,
+                        Runnable::run,
+                        readFailures::add));
         sequence = store.readFlushedProgress().appliedSequence();
     }
 

@@ -1,0 +1,94 @@
+package io.kopra.storage.groupstore;
+
+import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps checkpoints within the free disk space. A checkpoint is atomic and frees nothing before it ends, while a write of a few
+ * bytes may rewrite a whole leaf. One that can never fit would block all later ones, and so all deletes.
+ */
+final class SpaceBudget {
+    /** One memtable's checkpoint may take this part of the space that is free or garbage. */
+    private static final int SPARE_BYTES_PER_CHECKPOINT_BYTE = 3;
+
+    /** About the most row writes that one run of batches has. */
+    private static final int MAX_RUN_WRITE_COUNT = 256 << 10;
+
+    /** A segment with less garbage than this part of its pages is not worth cleaning for space. */
+    private static final int MAX_PAGE_BYTES_PER_GARBAGE_BYTE = 100;
+
+    private final GroupStoreSettings settings;
+    private final SegmentSet segments;
+    private final LongSupplier freeBytes;
+
+    SpaceBudget(GroupStoreSettings settings, SegmentSet segments, LongSupplier freeBytes) {
+        this.settings = settings;
+        this.segments = segments;
+        this.freeBytes = freeBytes;
+    }
+
+    /** Returns whether {@code memtable} should take no more writes, whatever its size. */
+    boolean isExhaustedBy(Memtable memtable) {
+        return estimateRewrittenBytes(memtable.getRowWriteCount()) > computeBudgetBytes();
+    }
+
+    /** Returns whether one run of batches could exceed the budget. */
+    boolean isTight() {
+        return estimateRewrittenBytes(MAX_RUN_WRITE_COUNT) > computeBudgetBytes();
+    }
+
+    /** Returns whether the checkpoint of {@code memtable} leaves the space that cleaning needs afterwards. */
+    boolean hasSpaceFor(Memtable memtable) {
+        return estimateRewrittenBytes(memtable.getRowWriteCount()) + memtable.getPublishedBytes()
+                <= freeBytes.getAsLong() - getCleaningBytes();
+    }
+
+    /** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
+    long computeMaxBytes(List<Segment> victims) {
+        long victimBytes = victims.stream()
+                .mapToLong(victim -> victim.usage.getFileBytes())
+                .sum();
+        return LongMath.saturatedAdd(freeBytes.getAsLong() - getCleaningBytes(), victimBytes);
+    }
+
+    /** Returns the emptiest segments whose live pages fit in the free space, and in one new segment. */
+    List<Segment> selectVictims() {
+        List<Segment> candidates = segments.getLiveSegments().stream()
+                .filter(segment ->
+                        segment.usage.getGarbageBytes() > segment.usage.pageBytes() / MAX_PAGE_BYTES_PER_GARBAGE_BYTE)
+                .sorted(Comparator.comparingDouble(
+                        segment -> (double) segment.usage.liveBytes() / segment.usage.pageBytes()))
+                .toList();
+        long remainingBytes = Math.min(freeBytes.getAsLong() / 8 * 7, getCleaningBytes());
+        List<Segment> victims = new ArrayList<>();
+        for (Segment candidate : candidates) {
+            if (candidate.usage.liveBytes() <= remainingBytes) {
+                remainingBytes -= candidate.usage.liveBytes();
+                victims.add(candidate);
+            } else if (!victims.isEmpty()) {
+                break;
+            }
+        }
+        return victims;
+    }
+
+    private long estimateRewrittenBytes(long rowWriteCount) {
+        return Math.min(rowWriteCount * settings.pageBytes(), segments.getFileBytes() - segments.getGarbageBytes());
+    }
+
+    private long computeBudgetBytes() {
+        long spareBytes = freeBytes.getAsLong() - getCleaningBytes();
+        return Math.max(
+                settings.segmentBytes() / 8,
+                spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE
+                        + segments.getGarbageBytes() / SPARE_BYTES_PER_CHECKPOINT_BYTE);
+    }
+
+    /** Cleaning copies the live pages of a whole segment, and their ancestors, before it deletes the file. */
+    private long getCleaningBytes() {
+        return settings.segmentBytes() + settings.segmentBytes() / 4L;
+    }
+}

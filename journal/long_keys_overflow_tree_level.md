@@ -17,6 +17,8 @@ replicas returned page references as values, and the next fold halted them, agai
 - The stored level is unsigned, with 255 for a delta, which is the same byte as before. So a tree of level 128 or more that 0.2.0 wrote reads correctly as it is.
   Encoding any other level throws.
 - A tree that is higher than its row count allows gets new inner pages in its next fold. Its leaves are shared.
+- When 0.2.0 deleted such a tree it freed only the root, and the leaked pages later failed cleaning with "Wrong live size". If a victim keeps live bytes, `LeakedPages` now walks every
+  tree, without using the summary, and frees the rest only if each reachable page has moved. A page that cleaning has really missed still stops the node.
 
 **Rejected.**
 - Two children for the last page of a level too. It would have to borrow from a left sibling that this checkpoint has just written, and cannot read yet.
@@ -39,4 +41,6 @@ replicas returned page references as values, and the next fold halted them, agai
 
 **Cost.** A fold sometimes rewrites one more inner page for each level. An inner page with the longest keys may have 12.4 KiB. No format change.
 
-**Test.** `TreeShapeTest`: seven of its eight cases fail on the old code. It checks the children of every inner page after each checkpoint, and opens trees of level 127, 128 and 130.
+**Checked on real processes.** The cluster that 0.2.0 had left in its crash loop started, returned all 3,000 rows, and completed `erase-deleted`.
+
+**Test.** `TreeShapeTest` checks the children of every inner page after each checkpoint, and opens trees of level 127, 128 and 130.

@@ -96,6 +96,7 @@ final class CheckpointWriter {
         output.deltaSegments().finishSegment();
         output.treeSegments().finishSegment();
         output.logSegments().finishSegment();
+        LeakedPages.freeLeakedPages(reader, previous, output.victimNumbers());
         reader.segments().prepareChanges(output.batch(), output.victimNumbers());
     }
 

@@ -24,7 +24,7 @@ final class RootIndex {
     private static final int ROOTS_PER_PRELOAD_STEP = 16_384;
 
     /** Above every group key, which starts with a shard. */
-    private static final byte[] END_KEY = {(byte) 0xFF, (byte) 0xFF, (byte) 0xFF};
+    static final byte[] END_KEY = {(byte) 0xFF, (byte) 0xFF, (byte) 0xFF};
 
     private final BlockCache cache;
 

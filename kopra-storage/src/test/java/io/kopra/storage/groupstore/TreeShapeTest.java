@@ -92,6 +92,35 @@ class TreeShapeTest {
     }
 
     @Test
+    void cleansSegmentWithPagesThatEarlierReleaseLeaked() throws IOException {
+        StoredPages pages = new StoredPages(fixture, GROUP_KEY);
+        pages.writeLeaf(createKey(1), createValue(1));
+        pages.commitRoot(new GroupRoot(List.of(), pages.writeLeaf(createKey(0), createValue(0))));
+        rowIndexes.add(0);
+
+        fixture.store.startErasure();
+        fixture.runMaintenanceAfter(Duration.ZERO, false);
+
+        assertThat(fixture.store.isErasureComplete()).isTrue();
+        checkRows();
+    }
+
+    @Test
+    void keepsSegmentWithLivePageThatItsSummaryOmits() throws IOException {
+        StoredPages pages = new StoredPages(fixture, GROUP_KEY);
+        pages.writer.startGroup(new GroupKey(StoreKeys.encodeGroupKey(2, "other")), false, GroupRoot.EMPTY);
+        pages.commitRoot(new GroupRoot(List.of(), pages.writeLeaf(createKey(0), createValue(0))));
+        rowIndexes.add(0);
+
+        fixture.store.startErasure();
+        assertThatThrownBy(() -> fixture.runMaintenanceAfter(Duration.ZERO, false))
+                .hasMessageContaining("Wrong live size");
+
+        fixture.openStore();
+        checkRows();
+    }
+
+    @Test
     void refusesLevelThatDoesNotFitAReference() {
         assertThatThrownBy(() -> new PageRef(0, 0, 0, 255, 0).encodeRef(ByteBuffer.allocate(PageRef.BYTES)))
                 .hasMessageContaining("level=255");

@@ -87,6 +87,7 @@ public final class ClusterInitializer {
                     .setNodeName(status.getNodeName())
                     .build());
             if (status.getState() == NodeState.EMPTY) {
+                MembershipAdmin.requireOwnAddress(status, result.member().getAddress());
                 emptyMembers.add(result.member());
             } else {
                 clusterIds.add(status.getClusterId());

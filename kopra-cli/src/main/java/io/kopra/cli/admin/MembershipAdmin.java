@@ -83,7 +83,18 @@ public final class MembershipAdmin {
                     "Node %s at %s belongs to cluster %s"
                             .formatted(status.getNodeName(), address, status.getClusterId()));
         }
+        requireOwnAddress(status, address);
         return status.getNodeName();
+    }
+
+    /** A node finds itself in the shard map by its configured address, so any other that reaches it is wrong. */
+    static void requireOwnAddress(NodeStatus status, String address) {
+        if (!status.getAddress().equals(address)) {
+            throw new CommandException(
+                    "INVALID_REQUEST",
+                    "Node %s at %s has the address %s in its configuration; use that address"
+                            .formatted(status.getNodeName(), address, status.getAddress()));
+        }
     }
 
     /** Commits {@code change} through a running member, retrying until the timeout, and returns the resulting map. */

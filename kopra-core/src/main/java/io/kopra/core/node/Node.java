@@ -267,6 +267,7 @@ public final class Node implements CallHandler {
     public NodeStatus getStatus() {
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setNodeName(runtime.settings().nodeName())
+                .setAddress(runtime.settings().address())
                 .setState(getState())
                 .addAllProcedureNames(procedureNames)
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())

@@ -206,6 +206,41 @@ describe("console", () => {
     await page.unrouteAll({ behavior: "wait" });
   });
 
+  test("shows the open group again when it is looked up", async () => {
+    await lookUpGroup(HTML_GROUP_ID);
+    await page.locator("#group:focus").waitFor();
+    await lookUpGroup(HTML_GROUP_ID);
+    await page.locator("#group:focus").waitFor();
+    await page.getByRole("link", { name: "Close" }).click();
+  });
+
+  test("names single nodes that copy or do not vote, and gives no verdict on old data", async () => {
+    let ageSeconds = 0;
+    await page.route("**/api/state", async (route) => {
+      const state = await (await route.fetch()).json();
+      state.cluster.nodes.push({ ...state.cluster.nodes[0], name: "a2" });
+      Object.assign(state.availability.states_by_node, { a2: "NOT_VOTING", c1: "COPYING" });
+      await route.fulfill({ json: state, headers: { Age: String(ageSeconds) } });
+    });
+    await waitForText("#verdict", "Some nodes (a2) do not vote.");
+    await waitForText("#node-table .badge", "copying");
+    await waitForText("#summary .value", /^4of 5$/);
+    await waitForText("#summary .note", "shards are still being copied");
+    ageSeconds = 14;
+    await waitForText("#verdict", "The data is out of date");
+    assert.equal(await page.locator("#health").textContent(), "");
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
+  test("counts the site that relays all other links as a single point of failure", async () => {
+    await runClusterCommand("partition", "b,c", "d,e");
+    await waitForCount("#site-map .link.degraded", 4);
+    await waitForText("#summary .value", /^0of 5 sites/);
+    await waitForText("#node-table", "no direct link to d1,e1");
+    await runClusterCommand("heal");
+    await waitForText("#health", "Healthy");
+  });
+
   test("refuses writes, foreign host names and inline markup", async () => {
     assert.equal(await fetchStatusCode("localhost:8080"), 200);
     assert.equal(await fetchStatusCode("localhost.example"), 403);
@@ -222,6 +257,7 @@ describe("console", () => {
     await waitForText("#site-map .site.critical .site-name", "c");
     await waitForText("#summary .value", /^1of 5 sites/);
     await waitForText("#health", "Degraded");
+    await waitForText("#summary .note", /^failures\/s: (unknown|≥ )/);
     await saveScreenshot("site-cut");
     await runClusterCommand("heal");
     await waitForText("#health", "Healthy");
@@ -232,7 +268,8 @@ describe("console", () => {
     await runClusterCommand("partition", "a", "c,d,e");
     await waitForText("#verdict", "sites c, d and e do not answer the console, but their peers report that they vote");
     await waitForText("#verdict", "Writes are accepted for all groups.");
-    await waitForText("#summary .value", /^2of 5 sites/);
+    // The loss of b, which relays a's links, and of one more site would leave no majority.
+    await waitForText("#summary .value", /^1of 5 sites/);
     await saveScreenshot("partial-view");
     await runClusterCommand("partition", "a", "b,c,d,e");
     await waitForText("#verdict", "Writes from site a are refused for all groups. Whether other sites accept them is unknown.");
@@ -256,6 +293,8 @@ describe("console", () => {
     await lookUpGroup(HTML_GROUP_ID);
     await waitForText("#group-details", "1 or later");
     await waitForText("#group-details", "no majority");
+    await waitForText("#group-details dl > div", "Leaderunknown");
+    await waitForText("#group-details dl > div", "Deletedunknown");
     // The two live sites suspect each other by now, but the link between them works.
     await waitForCount("#site-map .link.down", 6);
     await page.emulateMedia({ colorScheme: "dark" });

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 /**
  * The state of a cluster, as far as its nodes answer the caller.
  *
- * @param faultTolerance how many more voters the weakest shard can lose and keep its majority
+ * @param faultTolerance how many more voters the weakest shard can lose and keep a majority that is connected
  * @param unavailableShardCount shards without a majority of live, voting members
  * @param laggingGroupCount summed over the live nodes
  * @param isFullyReplicated every voter is live and voting, and knows of no change that it lacks
@@ -80,7 +80,7 @@ public record ClusterStatus(
                 shardMap.getVersion(),
                 nodes.size(),
                 countLiveNodes(nodes),
-                Math.max(0, minVoterCount - majority),
+                FaultTolerance.computeTolerance(shardMap, nodes, NodeSummary::isVoting),
                 unavailableShardCount,
                 nodes.stream().mapToLong(NodeSummary::laggingGroupCount).sum(),
                 isFullyReplicated && minVoterCount == shardMap.getSitesCount(),

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A group, as its voters report it. The placement is that of the replica with the highest commit position.
  *
- * @param leaderSite null if no voter that answers leads the group; the next write elects one
+ * @param leaderSite null without a majority, or if no voter that answers leads the group; the next write elects one
  * @param position the highest commit position among the voters that answer
- * @param hasMajority false if the group may be at a later position, with another placement and leader
+ * @param hasMajority false if the group may be at a later position, with another placement, or deleted
  * @param isKnownEmpty a majority of working voters has accepted no entry, so nothing was committed
  * @param size null unless it was requested and a full replica answers
  * @param requestsPerSecond at the voter that receives the most
@@ -122,7 +122,7 @@ public record GroupDescription(
                 latest.getHomeSite(),
                 latest.getFullSitesList(),
                 latest.getReaderSitesList(),
-                leaderSite,
+                hasMajority ? leaderSite : null,
                 latest.getIsDeleted(),
                 statuses.stream()
                         .filter(ReplicaStatus::hasSize)

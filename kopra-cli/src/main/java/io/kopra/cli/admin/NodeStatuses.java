@@ -1,12 +1,14 @@
 package io.kopra.cli.admin;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -52,6 +54,22 @@ public record NodeStatuses(ShardMap shardMap, List<NodeResult<NodeStatus>> resul
             }
         }
         return new NodeStatuses(shardMap, results);
+    }
+
+    /** Asks the members that have answered again. */
+    public NodeStatuses refreshAnswers(AdminClient admin, Duration nodeTimeout) {
+        List<Member> members = results.stream()
+                .filter(result -> result.value() != null)
+                .map(NodeResult::member)
+                .toList();
+        Iterator<NodeResult<NodeStatus>> answers = admin.callMembers(
+                        members, address -> admin.getStatus(address, nodeTimeout))
+                .iterator();
+        return new NodeStatuses(
+                shardMap,
+                results.stream()
+                        .map(result -> result.value() == null ? result : answers.next())
+                        .toList());
     }
 
     /** Returns the statuses of the nodes that answered. */

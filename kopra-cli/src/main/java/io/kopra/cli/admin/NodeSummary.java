@@ -47,7 +47,13 @@ public record NodeSummary(
     /** A group in which the scrubber found different rows. No site was repaired if no checksum had a majority. */
     public record DivergedGroup(String groupId, long position, List<String> repairedSites) {}
 
-    public record Peer(String name, double roundTripMs, boolean isSuspected, boolean isRelayed, boolean hasGrant) {}
+    public record Peer(
+            String name,
+            double roundTripMs,
+            boolean isSuspected,
+            boolean isSilent,
+            boolean isRelayed,
+            boolean hasGrant) {}
 
     static NodeSummary summarizeNode(ShardMap shardMap, NodeResult<NodeStatus> result) {
         Member member = result.member();
@@ -95,6 +101,7 @@ public record NodeSummary(
                                 peer.getNodeName(),
                                 peer.getRoundTripMicros() / 1e3,
                                 peer.getIsSuspected(),
+                                peer.getIsSilent(),
                                 peer.getIsRelayed(),
                                 peer.getHasGrant()))
                         .toList(),
@@ -142,6 +149,7 @@ public record NodeSummary(
                 .forEach(divergence ->
                         problems.add("the replicas of group %s differ".formatted(divergence.getGroupId())));
         addPeerProblem(problems, status, "no grant from ", peer -> !peer.getHasGrant());
+        addPeerProblem(problems, status, "no direct link to ", PeerStatus::getIsRelayed);
         addPeerProblem(problems, status, "change backlog for ", PeerStatus::getHasChangeBacklog);
     }
 

@@ -3,10 +3,13 @@ package io.kopra.cli.console;
 import com.google.common.collect.Comparators;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.FaultTolerance;
 import io.kopra.cli.admin.NodeSummary;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -31,16 +34,21 @@ record Availability(
         /** It does not answer, but tells a peer that it is healthy. */
         REPORTED_VOTING,
         NOT_VOTING,
-        VOTING
+        /** It answers, and votes only in the shards that it is not copying. */
+        COPYING,
+        VOTING;
+
+        boolean isVoting() {
+            return this == REPORTED_VOTING || this == COPYING || this == VOTING;
+        }
     }
 
     static Availability assessCluster(ShardMap shardMap, List<NodeSummary> nodes) {
-        Map<String, VoterState> statesByNode = classifyNodes(nodes);
+        Map<String, VoterState> statesByNode = classifyNodes(nodes, findJoiningMemberIds(shardMap));
         Map<Integer, VoterState> statesById = new HashMap<>();
         nodes.forEach(
                 node -> statesById.put(node.memberId(), statesByNode.getOrDefault(node.name(), VoterState.UNKNOWN)));
         int majority = shardMap.getSitesCount() / 2 + 1;
-        int minVoterCount = shardMap.getSitesCount();
         int refusingShardCount = 0;
         int unknownShardCount = 0;
         for (Shard shard : shardMap.getShardsList()) {
@@ -49,11 +57,10 @@ record Availability(
             for (int site = 0; site < shard.getMemberIdsCount(); site++) {
                 if ((shard.getJoiningSites() & (1 << site)) == 0) {
                     VoterState state = statesById.get(shard.getMemberIds(site));
-                    voterCount += state == VoterState.VOTING || state == VoterState.REPORTED_VOTING ? 1 : 0;
+                    voterCount += state != null && state.isVoting() ? 1 : 0;
                     unknownCount += state == VoterState.UNKNOWN ? 1 : 0;
                 }
             }
-            minVoterCount = Math.min(minVoterCount, voterCount);
             if (voterCount + unknownCount < majority) {
                 refusingShardCount++;
             } else if (voterCount < majority) {
@@ -62,7 +69,12 @@ record Availability(
         }
         return new Availability(
                 statesByNode,
-                Math.max(0, minVoterCount - majority),
+                FaultTolerance.computeTolerance(
+                        shardMap,
+                        nodes,
+                        node -> statesByNode
+                                .getOrDefault(node.name(), VoterState.UNKNOWN)
+                                .isVoting()),
                 shardMap.getShardsCount(),
                 refusingShardCount,
                 unknownShardCount);
@@ -70,13 +82,29 @@ record Availability(
 
     /** Returns whether a node that may be serving requests does not answer, so that totals are only lower bounds. */
     boolean hasUnmeasuredNodes() {
-        return statesByNode.containsValue(VoterState.UNKNOWN) || statesByNode.containsValue(VoterState.REPORTED_VOTING);
+        return statesByNode.containsValue(VoterState.UNKNOWN)
+                || statesByNode.containsValue(VoterState.SUSPECTED)
+                || statesByNode.containsValue(VoterState.REPORTED_VOTING);
     }
 
-    private static Map<String, VoterState> classifyNodes(List<NodeSummary> nodes) {
+    private static Set<Integer> findJoiningMemberIds(ShardMap shardMap) {
+        Set<Integer> memberIds = new HashSet<>();
+        for (Shard shard : shardMap.getShardsList()) {
+            for (int site = 0; site < shard.getMemberIdsCount(); site++) {
+                if ((shard.getJoiningSites() & (1 << site)) != 0) {
+                    memberIds.add(shard.getMemberIds(site));
+                }
+            }
+        }
+        return memberIds;
+    }
+
+    private static Map<String, VoterState> classifyNodes(List<NodeSummary> nodes, Set<Integer> joiningMemberIds) {
         Map<String, VoterState> states = new TreeMap<>();
         for (NodeSummary node : nodes) {
-            VoterState ownState = node.isVoting() ? VoterState.VOTING : VoterState.NOT_VOTING;
+            VoterState votingState =
+                    joiningMemberIds.contains(node.memberId()) ? VoterState.COPYING : VoterState.VOTING;
+            VoterState ownState = node.isVoting() ? votingState : VoterState.NOT_VOTING;
             states.merge(node.name(), node.isLive() ? ownState : VoterState.UNKNOWN, Comparators::max);
             for (NodeSummary.Peer peer : node.peers()) {
                 if (!peer.isSuspected()) {

@@ -99,6 +99,12 @@ final class ClusterPoller implements AutoCloseable {
     private void pollNodes() throws InterruptedException {
         Duration pollUptime = uptime.elapsed();
         NodeStatuses statuses = NodeStatuses.fetchStatuses(admin, shardMap, ClusterStatus.DEFAULT_NODE_TIMEOUT);
+        if (uptime.elapsed().minus(pollUptime).compareTo(POLL_INTERVAL) > 0
+                && statuses.listAnswers().size() < statuses.results().size()) {
+            // The answers are older than the timeouts, and may vouch for peers that have failed since.
+            pollUptime = uptime.elapsed();
+            statuses = statuses.refreshAnswers(admin, ClusterStatus.DEFAULT_NODE_TIMEOUT);
+        }
         shardMap = statuses.shardMap();
         stateJson = Json.formatValue(stateBuilder.addStatuses(statuses, startTimeMs + pollUptime.toMillis()));
         stateUptime = pollUptime;

@@ -3,14 +3,14 @@
 import { Chart } from "./chart.js";
 import { formatDuration, formatError, formatTime, getElement, updateChildren } from "./dom.js";
 import { formatGroupLink, refreshGroup, showSelectedGroup } from "./group.js";
-import { renderHealth } from "./health.js";
+import { renderHealth, renderUnknownHealth } from "./health.js";
 import { renderSiteMap } from "./site-map.js";
 import { fetchState } from "./state.js";
 import { renderSummary } from "./summary.js";
 import { renderHottestGroups, renderNodes } from "./tables.js";
 
 const REFRESH_INTERVAL_MS = 1_000;
-const STALE_AGE_MS = 10_000;
+const STALE_AGE_MS = 7_000;
 
 const chartParent = getElement("charts");
 const throughputChart = new Chart(chartParent, "Throughput", "requests/s", 10);
@@ -64,6 +64,9 @@ function renderAge() {
     const ageMs = Date.now() - localPollTimeMs;
     getElement("data-age").textContent = `Data is ${formatDuration(1_000 * Math.max(1, Math.ceil(ageMs / 1_000)))} old`;
     getElement("data-age").className = ageMs > STALE_AGE_MS ? "warning" : "unknown";
+    if (ageMs > STALE_AGE_MS) {
+      renderUnknownHealth();
+    }
   }
 }
 
@@ -88,7 +91,17 @@ async function refreshState() {
     const ageText = shownTimeMs === null ? "" : ` It shows the state at ${formatTime(shownTimeMs)}.`;
     banner.textContent = `This page cannot be updated: ${formatError(error)}.${ageText}`;
     banner.hidden = false;
-    getElement("health").replaceChildren();
+    renderUnknownHealth();
+  }
+}
+
+/**
+ * A link to the group that is already open causes no `hashchange` event.
+ * @param {string} link
+ */
+function showIfSelected(link) {
+  if (link === location.hash) {
+    showSelectedGroup();
   }
 }
 
@@ -100,7 +113,14 @@ async function scheduleRefresh(refresh) {
 
 getElement("group-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = formatGroupLink(/** @type {HTMLInputElement} */ (getElement("group-id")).value);
+  const link = formatGroupLink(/** @type {HTMLInputElement} */ (getElement("group-id")).value);
+  showIfSelected(link);
+  location.hash = link;
+});
+getElement("hottest-table").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLAnchorElement) {
+    showIfSelected(target.hash);
+  }
 });
 addEventListener("hashchange", showSelectedGroup);
 showSelectedGroup();

@@ -58,7 +58,7 @@ function createDetails(group) {
     ["Readers", group.reader_sites.join(", ")],
     ["Requests/s", formatNumber(group.has_majority ? group.requests_per_second : null)],
     ["Conflicts/s", formatNumber(group.has_majority ? group.conflicts_per_second : null)],
-    ["Deleted", group.is_deleted ? "yes" : "no"],
+    ["Deleted", !group.has_majority ? "unknown" : group.is_deleted ? "yes" : "no"],
   ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value)));
   const table = createTable(group.replicas, [
     ["Site", "", (replica) => replica.site],

@@ -6,6 +6,7 @@ import { listNodesInState } from "./state.js";
 
 const FAILURE_SAMPLE_COUNT = 3;
 const MIN_REPORTED_FAILURES_PER_SECOND = 1;
+const MAX_NAMED_NODES = 10;
 const LIST_FORMAT = new Intl.ListFormat("en-GB");
 
 /** @typedef {{className: string, label: string, text: string}} Finding */
@@ -42,7 +43,7 @@ function* listMajorityFindings(state) {
     yield {
       className: "critical",
       label: "No majority reachable",
-      text: `Nodes in ${describeSites(state, "UNKNOWN")} do not answer. If they run and reach each other, they accept writes from their own clients.`,
+      text: `${describeNodes(state, "UNKNOWN")} do not answer. If they run and reach each other, they accept writes from their own clients.`,
     };
   }
 }
@@ -56,7 +57,10 @@ function* listOtherFindings(state) {
   const { cluster, history } = state;
   const className = "warning";
   if (listNodesInState(state, "SUSPECTED", "NOT_VOTING").length > 0) {
-    yield { className, label: "Degraded", text: `Nodes in ${describeSites(state, "SUSPECTED", "NOT_VOTING")} do not vote.` };
+    yield { className, label: "Degraded", text: `${describeNodes(state, "SUSPECTED", "NOT_VOTING")} do not vote.` };
+  }
+  if (listNodesInState(state, "COPYING").length > 0) {
+    yield { className, label: "Degraded", text: `${describeNodes(state, "COPYING")} do not vote in the shards that they are copying.` };
   }
   const failureRate = history.slice(-FAILURE_SAMPLE_COUNT).reduce((sum, sample) => sum + sample.traffic.failures_per_second, 0) / FAILURE_SAMPLE_COUNT;
   if (failureRate >= MIN_REPORTED_FAILURES_PER_SECOND) {
@@ -66,7 +70,7 @@ function* listOtherFindings(state) {
     yield { className, label: "Catching up", text: "Some replicas are behind, so requests to their groups may be slower." };
   }
   if (listNodesInState(state, "REPORTED_VOTING").length > 0) {
-    yield { className, label: "Partial view", text: `Nodes in ${describeSites(state, "REPORTED_VOTING")} do not answer the console, but their peers report that they vote.` };
+    yield { className, label: "Partial view", text: `${describeNodes(state, "REPORTED_VOTING")} do not answer the console, but their peers report that they vote.` };
   } else if (!cluster.is_fully_replicated && cluster.lagging_group_count === 0 && state.availability.unknown_shard_count === 0) {
     yield { className, label: "Degraded", text: "The cluster is not fully replicated. The table of nodes says why." };
   }
@@ -81,10 +85,23 @@ function describeShards({ availability }, shardCount) {
 }
 
 /**
+ * Names sites only if all their nodes are meant.
  * @param {State} state
  * @param {VoterState[]} voterStates
  */
-function describeSites(state, ...voterStates) {
-  const sites = new Set(listNodesInState(state, ...voterStates).map((node) => node.site));
-  return `${sites.size === 1 ? "site" : "sites"} ${LIST_FORMAT.format(sites)}`;
+function describeNodes(state, ...voterStates) {
+  const nodes = listNodesInState(state, ...voterStates);
+  const sites = new Set(nodes.map((node) => node.site));
+  if (state.cluster.nodes.filter((node) => sites.has(node.site)).length === nodes.length) {
+    return `Nodes in ${sites.size === 1 ? "site" : "sites"} ${LIST_FORMAT.format(sites)}`;
+  }
+  const names = nodes.slice(0, MAX_NAMED_NODES).map((node) => node.name);
+  return `Some nodes (${LIST_FORMAT.format(nodes.length > names.length ? [...names, `${nodes.length - names.length} more`] : names)})`;
+}
+
+/** Replaces a verdict whose data is too old to support it. */
+export function renderUnknownHealth() {
+  getElement("health").replaceChildren();
+  updateChildren(getElement("verdict"), createElement("div", "card warning",
+    createElement("h2", "", "The data is out of date. Whether writes are accepted is unknown.")));
 }

@@ -87,6 +87,9 @@ function classifySite(site, state) {
   if (site.live_node_count === 0 && votingCount === 0) {
     return countNodes("UNKNOWN") > 0 ? ["unknown", "Unknown"] : ["critical", "Unreachable"];
   }
+  if (countNodes("COPYING") > 0) {
+    return ["warning", "Copying"];
+  }
   if (votingCount === 0) {
     const isCutOff = links.length > 0 && links.every((link) => link.silent_count === link.pair_count);
     return ["critical", isCutOff ? "Cut off" : "Not voting"];

@@ -16,7 +16,7 @@
  * @typedef {{site: string, peer_site: string, round_trip_ms: number | null, pair_count: number,
  *   silent_count: number, relayed_count: number, lease_count: number}} SiteLink
  * @typedef {{group_id: string, node: string, requests_per_second: number}} HotGroup
- * @typedef {"UNKNOWN" | "SUSPECTED" | "REPORTED_VOTING" | "NOT_VOTING" | "VOTING"} VoterState
+ * @typedef {"UNKNOWN" | "SUSPECTED" | "REPORTED_VOTING" | "NOT_VOTING" | "COPYING" | "VOTING"} VoterState
  * @typedef {{states_by_node: Record<string, VoterState>, fault_tolerance: number, shard_count: number,
  *   refusing_shard_count: number, unknown_shard_count: number}} Availability
  * @typedef {{time_ms: number, viewpoint_site: string, cluster: Cluster, availability: Availability,

@@ -11,7 +11,7 @@ const UNKNOWN = "unknown";
 export function renderSummary(state) {
   const { cluster } = state;
   const traffic = state.history.at(-1)?.traffic;
-  const isPartial = listNodesInState(state, "UNKNOWN", "REPORTED_VOTING").length > 0;
+  const isPartial = listNodesInState(state, "UNKNOWN", "SUSPECTED", "REPORTED_VOTING").length > 0;
   const votingCount = listNodesInState(state, "VOTING", "REPORTED_VOTING").length;
   const hasUnknownNodes = listNodesInState(state, "UNKNOWN").length > 0;
   const commits = traffic?.commits;
@@ -61,9 +61,13 @@ function createCatchUpFigure(state) {
   const backlogCount = cluster.lagging_group_count;
   const { groups_per_second: rate, seconds_left: secondsLeft } = state.catch_up;
   // A node learns what it lacks only from its peers' change lists.
-  const isPartial = changeCount > 0 || cluster.nodes.some((node) => !node.is_voting);
+  const isCopying = listNodesInState(state, "COPYING").length > 0;
+  const isPartial = changeCount > 0 || isCopying || cluster.nodes.some((node) => !node.is_voting);
   /** @type {[string, string]} */
   const value = [formatTotal(backlogCount - changeCount, isPartial), "replicas behind"];
+  if (isCopying) {
+    return createFigure("Catch-up", "warning", value, "shards are still being copied");
+  }
   if (backlogCount === 0) {
     const note = cluster.is_fully_replicated ? "fully replicated" : "not fully replicated";
     return createFigure("Catch-up", "", value, isPartial ? "some nodes cannot report it" : note);

@@ -12,6 +12,7 @@ const STATE_BADGES = {
   SUSPECTED: ["critical", "unreachable"],
   REPORTED_VOTING: ["warning", "reported voting"],
   NOT_VOTING: ["critical", "not voting"],
+  COPYING: ["warning", "copying"],
   VOTING: ["good", "running"],
 };
 

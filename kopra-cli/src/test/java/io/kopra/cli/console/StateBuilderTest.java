@@ -156,6 +156,39 @@ class StateBuilderTest {
         assertThat(addStatuses().history()).hasSize(StateBuilder.MAX_SAMPLES);
     }
 
+    @Test
+    void relayedLinkEndsWithItsRelay() {
+        nodes.get(0).getPeersBuilder(1).setIsRelayed(true);
+
+        ConsoleState state = addStatuses();
+
+        assertThat(state.cluster().faultTolerance()).isZero();
+        assertThat(state.availability().faultTolerance()).isZero();
+        assertThat(state.cluster().isFullyReplicated()).isFalse();
+    }
+
+    @Test
+    void totalsLackTheClientsOfASuspectedNode() {
+        answeringCount = 2;
+        nodes.get(0).getPeersBuilder(1).setIsSuspected(true);
+        nodes.get(1).getPeersBuilder(1).setIsSuspected(true);
+        addStatuses();
+
+        assertThat(addStatuses().history().getLast().isPartial()).isTrue();
+    }
+
+    @Test
+    void nodeThatCopiesAShardIsNotShownAsVoting() {
+        ShardMap.Builder shardMap = SHARD_MAP.toBuilder();
+        shardMap.getShardsBuilder(0).setJoiningSites(1 << 2);
+
+        assertThat(Availability.assessCluster(
+                                shardMap.build(), addStatuses().cluster().nodes())
+                        .statesByNode())
+                .containsEntry("b1", VoterState.VOTING)
+                .containsEntry("c1", VoterState.COPYING);
+    }
+
     /** Each call is two seconds after the previous one. */
     private ConsoleState addStatuses() {
         timeMs += 2_000;

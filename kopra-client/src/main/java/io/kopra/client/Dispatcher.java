@@ -30,6 +30,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private final EventLoop eventLoop;
     private final FlushScheduler flushScheduler;
     private final PositionMemory positions = new PositionMemory();
+    private final IdClock idClock = new IdClock();
     private final RerunPermits rerunPermits = new RerunPermits();
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicLong inFlightBytes = new AtomicLong();
@@ -75,7 +76,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     /** Any thread may call this. The future never fails; it completes on the event loop, or is already complete. */
     CompletableFuture<RetryState> submitRequest(Request request, Deadline deadline) {
-        return submitOperation(new Operation(positions.applyKnownPosition(request), deadline));
+        return submitOperation(new Operation(
+                idClock.correctId(positions.applyKnownPosition(request)), deadline, idClock::generateReplacementId));
     }
 
     /** Like {@link #submitRequest}. */

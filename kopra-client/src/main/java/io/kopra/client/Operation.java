@@ -5,6 +5,7 @@ import io.kopra.api.proto.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One request from submission to completion. After submission, only the event loop uses it. */
@@ -38,7 +39,11 @@ final class Operation {
     long responseDueNanos;
 
     Operation(Request request, Deadline deadline) {
-        this.retryState = new RetryState(request, TransactionId::generateId);
+        this(request, deadline, TransactionId::generateId);
+    }
+
+    Operation(Request request, Deadline deadline, LongFunction<TransactionId> idGenerator) {
+        this.retryState = new RetryState(request, idGenerator);
         this.deadline = deadline;
         this.byteCount = request.getSerializedSize();
     }

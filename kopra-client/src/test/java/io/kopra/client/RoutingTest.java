@@ -9,6 +9,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetShardMapRequest;
@@ -305,6 +306,22 @@ class RoutingTest extends FakeClusterFixture {
                         .position())
                 .isEqualTo(1);
         assertThat(home.dropsNextBulkStream).isFalse();
+    }
+
+    @Test
+    void datesLaterIdsByTheTimeThatAGroupHasSuggested() {
+        long floorMillis = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+        Response.Builder refusal = createError(ErrorCode.TRANSACTION_ID_TOO_OLD).toBuilder();
+        refusal.getErrorBuilder().setMinTransactionTimeMillis(floorMillis);
+        setHandlers(request ->
+                new TransactionId(request.getCommit().getTransactionId()).getCreationTimeMillis() < floorMillis
+                        ? refusal.build()
+                        : group.executeRequest(request));
+        commitEmptyWrite(TIMEOUT).requireCommitted();
+
+        home.handler = request -> FakeNode.BREAK_STREAM;
+
+        assertThat(commitEmptyWrite(TIMEOUT).requireCommitted().position()).isEqualTo(2);
     }
 
     private Server startGrpcServer() throws IOException {

@@ -101,6 +101,11 @@ public final class Messenger {
         return replyQueues;
     }
 
+    /** Returns whether half of the link's queue is taken, so that the rest must stay free for replication. */
+    public boolean isBacklogged(int memberId, Lane lane) {
+        return countQueuedBytes(memberId, lane) >= ReplyQueue.MAX_PEER_BYTES / 2;
+    }
+
     /** Returns the size of the unsent messages that a further one for the member would wait for. */
     long countQueuedBytes(int memberId, Lane lane) {
         Channel channel = Objects.requireNonNull(channels.get(lane)).get(memberId);

@@ -1,5 +1,7 @@
 package io.kopra.core.routing;
 
+import com.google.common.base.Equivalence;
+import io.kopra.api.proto.Change;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.OverloadScope;
@@ -20,10 +22,10 @@ import io.kopra.core.proto.Placement;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Passes calls to other nodes. A write is passed on once: if no response comes, its outcome is unknown, and only the
@@ -34,17 +36,27 @@ public final class Forwarder {
     private static final long NANOS_PER_BYTE = 1000;
 
     private static final int WATCH_TIMEOUT_LEASES = 5;
+    private static final int MIN_REFUSABLE_RESPONSE_BYTES = 1 << 10;
 
     /** {@code hasFallback} if another site can serve the call as soon as the member is unresponsive. */
     private record Forward(PendingCall call, int memberId, long deadlineNanos, boolean hasFallback) {}
+
+    /** Watches with equal results refer to the same changes, so those need not be compared. */
+    private record SharedResponseKey(int memberId, long position, List<Equivalence.Wrapper<Change>> changes) {}
 
     private final NodeRuntime runtime;
     private final Topology topology;
     private final Messenger messenger;
     private final ClusterClocks clocks;
     private final Map<Long, Forward> forwards = new LinkedHashMap<>();
-    /** The members that are not peers, and so have no heartbeats, and that have let a call time out. */
-    private final Map<Integer, Long> unresponsiveUntilNanos = new HashMap<>();
+    /**
+     * The members that are not peers, and so have no heartbeats, and that have let a call time out. Each gets probes, and
+     * no call until it answers the last one, which has this forward id.
+     */
+    private final Map<Integer, Long> probeIdsByMemberId = new TreeMap<>();
+
+    private final Map<SharedResponseKey, ForwardedResponse.Builder> sharedResponses = new LinkedHashMap<>();
+    private long nextProbeNanos;
 
     private final AbandonedCalls abandonedCalls;
 
@@ -94,9 +106,7 @@ public final class Forwarder {
 
     private boolean isResponsive(int memberId) {
         Peer peer = topology.findPeer(memberId);
-        return peer != null
-                ? !peer.isSuspected()
-                : runtime.getNowNanos() >= unresponsiveUntilNanos.getOrDefault(memberId, 0L);
+        return peer != null ? !peer.isSuspected() : !probeIdsByMemberId.containsKey(memberId);
     }
 
     private void forwardCall(PendingCall call, int memberId, int declinedSites) {
@@ -152,19 +162,71 @@ public final class Forwarder {
                 deadlineNanos,
                 clocks.getForwardedEvidence(memberId, forwarded.getClockEvidence()));
         long forwardId = forwarded.getForwardId();
+        if (!forwarded.hasCall()) {
+            sendResponse(memberId, ForwardedResponse.newBuilder().setForwardId(forwardId));
+            return;
+        }
         calls.admitCall(forwarded.getCall(), origin, response -> {
             ForwardedResponse.Builder reply =
                     ForwardedResponse.newBuilder().setForwardId(forwardId).setResponse(response);
-            sendMessage(
-                    memberId,
-                    NodeMessage.newBuilder().setForwardedResponse(reply).build());
+            if (response.getChangesCount() > 0 && response.getChanges(0).getMutationsCount() > 0) {
+                shareResponse(memberId, reply);
+            } else {
+                sendResponse(memberId, reply);
+            }
         });
     }
 
+    /** One commit answers every watch of its group, and their member gets a single copy of the change. */
+    private void shareResponse(int memberId, ForwardedResponse.Builder reply) {
+        if (sharedResponses.isEmpty()) {
+            runtime.timers().scheduleAfter(0, () -> {
+                sharedResponses.forEach((key, sharedReply) -> sendResponse(key.memberId(), sharedReply));
+                sharedResponses.clear();
+            });
+        }
+        Response response = reply.getResponse();
+        SharedResponseKey key = new SharedResponseKey(
+                memberId,
+                response.getPosition(),
+                response.getChangesList().stream()
+                        .map(Equivalence.identity()::wrap)
+                        .toList());
+        ForwardedResponse.Builder firstReply = sharedResponses.putIfAbsent(key, reply);
+        if (firstReply != null) {
+            firstReply.addOtherForwardIds(reply.getForwardId());
+        }
+    }
+
+    /** A link drops every message while its queue is full, so a read or a watch that would fill it is refused instead. */
+    private void sendResponse(int memberId, ForwardedResponse.Builder reply) {
+        Response response = reply.getResponse();
+        int byteCount = response.getSerializedSize();
+        if (byteCount >= MIN_REFUSABLE_RESPONSE_BYTES
+                && response.getResultsCount() + response.getChangesCount() > 0
+                && messenger.isBacklogged(memberId, Messenger.selectLane(byteCount))) {
+            reply.setResponse(PendingCall.createErrorResponse(
+                            ErrorCode.OVERLOADED, "The link from the node that served the request is full")
+                    .toBuilder()
+                    .setPinId(response.getPinId()));
+        }
+        sendMessage(
+                memberId, NodeMessage.newBuilder().setForwardedResponse(reply).build());
+    }
+
     public void handleResponse(ForwardedResponse response) {
-        Forward forward = forwards.remove(response.getForwardId());
+        if (!response.hasResponse()) {
+            probeIdsByMemberId.values().remove(response.getForwardId());
+            return;
+        }
+        finishForward(response.getForwardId(), response.getResponse());
+        response.getOtherForwardIdsList().forEach(forwardId -> finishForward(forwardId, response.getResponse()));
+    }
+
+    private void finishForward(long forwardId, Response response) {
+        Forward forward = forwards.remove(forwardId);
         if (forward != null) {
-            forward.call().sendResponse(markOverloadAsRemote(response.getResponse()));
+            forward.call().sendResponse(markOverloadAsRemote(response));
         }
     }
 
@@ -186,12 +248,26 @@ public final class Forwarder {
             boolean hasFailed = peer != null && (peer.isSuspected() || (forward.hasFallback() && !peer.isResponsive()));
             return (nowNanos >= forward.deadlineNanos() || hasFailed) && expired.add(forward);
         });
-        unresponsiveUntilNanos.values().removeIf(untilNanos -> untilNanos <= nowNanos);
         for (Forward forward : expired) {
-            unresponsiveUntilNanos.put(
-                    forward.memberId(), nowNanos + 3 * runtime.intervals().leaseNanos());
+            probeIdsByMemberId.putIfAbsent(forward.memberId(), 0L);
             abandonedCalls.addCall(forward.call(), forward.memberId());
         }
+        if (nowNanos >= nextProbeNanos) {
+            nextProbeNanos = nowNanos + runtime.intervals().getRetryNanos();
+            sendProbes();
+        }
+    }
+
+    private void sendProbes() {
+        probeIdsByMemberId
+                .keySet()
+                .removeIf(memberId -> topology.findPeer(memberId) != null || topology.findMember(memberId) == null);
+        probeIdsByMemberId.replaceAll((_, _) -> runtime.requestIds().allocateId());
+        probeIdsByMemberId.forEach((memberId, probeId) -> sendMessage(
+                memberId,
+                NodeMessage.newBuilder()
+                        .setForwardedCall(ForwardedCall.newBuilder().setForwardId(probeId))
+                        .build()));
     }
 
     private void sendMessage(int memberId, NodeMessage message) {

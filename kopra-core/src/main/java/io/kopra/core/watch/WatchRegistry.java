@@ -6,6 +6,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -23,6 +24,9 @@ public final class WatchRegistry {
 
     private record HistoryRange(String groupId, long afterPosition, LogEnd logEnd) {}
 
+    /** At the limit, a watch that has waited this long, about 30 s by default, yields its slot. */
+    static final int MIN_WAIT_TICKS = 160;
+
     private final ChangeHistory history;
     private final int maxWatchCount;
     /** The head of each group's doubly linked list. */
@@ -31,7 +35,9 @@ public final class WatchRegistry {
     private final TreeSet<Watch> watchesByDeadline = new TreeSet<>(Watch.DEADLINE_ORDER);
     private final ArrayDeque<Watch> answeredWatches = new ArrayDeque<>();
     private final RangeSelector selector = new RangeSelector();
+    private final LinkedHashMap<Watch, Long> startTicksByWatch = new LinkedHashMap<>();
     private long nextWatchId;
+    private long tickCount;
 
     /** The watchers of one group tend to ask for the same entries, and copying a large one for each stalls the loop. */
     private @Nullable HistoryRange lastReadRange;
@@ -48,7 +54,8 @@ public final class WatchRegistry {
     }
 
     /** Called once per tick. */
-    public void refillBudget() {
+    public void advanceTick() {
+        tickCount++;
         selector.refillBudget();
     }
 
@@ -64,7 +71,7 @@ public final class WatchRegistry {
             watch.skipEntries(logEnd.position());
         } else if (logEnd.position() > watch.getPosition()) {
             readHistory(watch, logEnd);
-        } else if (getWatchCount() >= maxWatchCount) {
+        } else if (getWatchCount() >= maxWatchCount && !tryFinishOldestWatch()) {
             watch.reportError(ErrorCode.OVERLOADED, "The node has reached its limit of " + maxWatchCount + " watches");
         }
         if (watch.hasResponse()) {
@@ -72,6 +79,7 @@ public final class WatchRegistry {
             return;
         }
         watchesByDeadline.add(watch);
+        startTicksByWatch.put(watch, tickCount);
         watch.next = firstWatches.put(groupId, watch);
         if (watch.next != null) {
             watch.next.previous = watch;
@@ -124,6 +132,16 @@ public final class WatchRegistry {
         }
     }
 
+    /** Its caller may be gone, and its timeout may be days away. One that is still there gets no change, and polls again. */
+    private boolean tryFinishOldestWatch() {
+        Map.Entry<Watch, Long> oldest = startTicksByWatch.firstEntry();
+        if (oldest == null || tickCount - oldest.getValue() < MIN_WAIT_TICKS) {
+            return false;
+        }
+        finishWatch(oldest.getKey());
+        return true;
+    }
+
     private void readHistory(Watch watch, LogEnd logEnd) {
         long position = watch.getNextPosition() - 1;
         HistoryRange range = new HistoryRange(watch.getGroupId(), position, logEnd);
@@ -158,6 +176,7 @@ public final class WatchRegistry {
         if (!watchesByDeadline.remove(watch)) {
             return;
         }
+        startTicksByWatch.remove(watch);
         Watch previous = watch.previous;
         Watch next = watch.next;
         if (next != null) {

@@ -147,7 +147,7 @@ public final class WatchService {
 
     /** Called once per tick. It visits the watches that do not time out only after a new map, or without a majority. */
     public void expireWatches() {
-        registry.refillBudget();
+        registry.advanceTick();
         if (runtime.getNowNanos() >= quotaResetNanos) {
             quotaResetNanos = runtime.getNowNanos() + QUOTA_INTERVAL_NANOS;
             history.resetQuotas();

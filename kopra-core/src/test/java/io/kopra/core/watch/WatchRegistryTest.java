@@ -228,7 +228,7 @@ class WatchRegistryTest {
                             .count())
                     .isEqualTo(responses.size() - refusedCount);
             responses.clear();
-            registry.refillBudget();
+            registry.advanceTick();
             for (int index = 0; index < refusedCount; index++) {
                 addWatch(createRangeWatch("a", "z" + index));
             }
@@ -250,6 +250,18 @@ class WatchRegistryTest {
         assertThat(responses.getFirst().getSerializedSize()).isLessThan(3 * Limits.MAX_KEY_BYTES);
         assertThat(responses.getFirst().getChanges(0).getMutationsList())
                 .containsExactly(Mutations.createDeleteRange(watch.getRange()), put);
+    }
+
+    @Test
+    void watchThatHasWaitedLongYieldsItsSlotAtTheLimit() {
+        IntStream.range(0, 3).forEach(_ -> addWatch(0));
+        IntStream.range(0, WatchRegistry.MIN_WAIT_TICKS).forEach(_ -> registry.advanceTick());
+
+        IntStream.range(0, 4).forEach(_ -> addWatch(0));
+
+        assertThat(responses.subList(0, 3)).containsOnly(Response.getDefaultInstance());
+        assertThat(responses.get(3).getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(registry.getWatchCount()).isEqualTo(3);
     }
 
     private static CommitRequest.Builder createImport(int rowCount) {

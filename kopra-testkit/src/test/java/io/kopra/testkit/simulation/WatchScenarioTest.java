@@ -18,6 +18,8 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +83,27 @@ class WatchScenarioTest {
         script.runUntil(() -> responses.size() == 100);
 
         assertThat(responses).noneMatch(Response::hasError);
+    }
+
+    @Test
+    void watchesAtAWitnessShareOneCopyOfAChange() {
+        List<PendingResponse> watches = IntStream.range(0, 50)
+                .mapToObj(_ -> script.submit(
+                        E,
+                        script.createRequest(GROUP_ID)
+                                .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                                .build()))
+                .toList();
+        script.runFor(LEASE_NANOS / 2);
+        AtomicInteger copyCount = new AtomicInteger();
+        script.addRule(transmission -> transmission.getFrame().getNodeMessagesList().stream()
+                .filter(message -> message.getForwardedResponse().getResponse().getChangesCount() > 0)
+                .forEach(_ -> copyCount.incrementAndGet()));
+
+        script.commitWrite(A);
+
+        assertThat(script.awaitSuccesses(watches)).allMatch(response -> response.getChangesCount() == 1);
+        assertThat(copyCount).hasValue(1);
     }
 
     @ParameterizedTest

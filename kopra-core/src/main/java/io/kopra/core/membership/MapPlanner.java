@@ -9,6 +9,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Computes the controller's next shard map from the current one and what it has observed. It performs no I/O. */
@@ -35,6 +36,13 @@ final class MapPlanner {
     /** Returns the next map, or {@code shardMap} itself if nothing can or needs to change now. */
     static ShardMap planMap(ShardMap shardMap, Observations observations) {
         MapPlanner planner = new MapPlanner(shardMap, observations);
+        Set<Integer> abandonedIds = planner.chooseAbandonedMembers();
+        if (!abandonedIds.isEmpty()) {
+            // The abandoned history may include maps.
+            MapEditor editor = new MapEditor(shardMap, shardMap.getVersion() + OperatorChanges.FORCED_VERSION_STEP);
+            OperatorChanges.vacateMembers(editor, abandonedIds);
+            return editor.buildMap();
+        }
         planner.finishJoins();
         planner.admitNodes();
         planner.renewEpochs();
@@ -44,6 +52,26 @@ final class MapPlanner {
         }
         planner.removeDrainedMembers();
         return planner.editor.buildMap();
+    }
+
+    /**
+     * A member that was forced to start, and those that it skipped, may hold different histories, so one side must be
+     * rebuilt. That is the forced member if a skipped one has returned, because nothing is lost then.
+     */
+    private Set<Integer> chooseAbandonedMembers() {
+        for (Member forced : shardMap.getMembersList()) {
+            List<Integer> skippedIds = observations.skippedIds().getOrDefault(forced.getMemberId(), List.of());
+            if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(Set.of(forced.getMemberId()))) {
+                return Set.of(forced.getMemberId());
+            }
+            Set<Integer> silentIds = skippedIds.stream()
+                    .filter(id -> !observations.isLive(id) && ShardRecords.findMemberById(shardMap, id) != null)
+                    .collect(Collectors.toSet());
+            if (!silentIds.isEmpty() && canRebuildWithout(silentIds)) {
+                return silentIds;
+            }
+        }
+        return Set.of();
     }
 
     private void finishJoins() {

@@ -11,7 +11,9 @@ import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The controller's view of all members. It probes them, since most are not its peers and send it no heartbeats. */
@@ -38,6 +40,12 @@ final class MemberMonitor {
         long admissionExpiryNanos;
 
         long epochToken;
+
+        /** The request of a member that was forced to start, and when it first and last arrived. */
+        List<Integer> skippedIds = List.of();
+
+        long firstSkipNanos;
+        long lastSkipNanos;
     }
 
     private final NodeRuntime runtime;
@@ -68,7 +76,11 @@ final class MemberMonitor {
         views.values().stream()
                 .filter(view -> nowNanos >= view.admissionExpiryNanos)
                 .forEach(view -> view.admissionToken = 0);
-        boolean hasApplicant = views.values().stream().anyMatch(view -> view.admissionToken != 0);
+        views.values().stream()
+                .filter(view -> nowNanos - view.lastSkipNanos >= getLiveNanos())
+                .forEach(view -> view.skippedIds = List.of());
+        boolean hasApplicant =
+                views.values().stream().anyMatch(view -> view.admissionToken != 0 || !view.skippedIds.isEmpty());
         recordSiteOutages(nowNanos);
         boolean hasProbed = false;
         for (Member member : topology.getShardMap().getMembersList()) {
@@ -115,8 +127,7 @@ final class MemberMonitor {
     void handleReport(int memberId, MemberReport report) {
         MemberView view = getView(memberId);
         view.report = report;
-        view.liveUntilNanos =
-                runtime.getNowNanos() + LIVE_LEASES * runtime.intervals().leaseNanos();
+        view.liveUntilNanos = runtime.getNowNanos() + getLiveNanos();
         view.silentSinceNanos = Long.MAX_VALUE;
         view.admissionToken = 0;
         view.epochToken = 0;
@@ -132,8 +143,7 @@ final class MemberMonitor {
             });
         }
         view.admissionToken = request.getToken();
-        view.admissionExpiryNanos =
-                runtime.getNowNanos() + LIVE_LEASES * runtime.intervals().leaseNanos();
+        view.admissionExpiryNanos = runtime.getNowNanos() + getLiveNanos();
         view.liveUntilNanos = 0;
     }
 
@@ -141,11 +151,23 @@ final class MemberMonitor {
         getView(memberId).epochToken = token;
     }
 
+    void handleForcedStart(int memberId, List<Integer> skippedIds) {
+        MemberView view = getView(memberId);
+        view.lastSkipNanos = runtime.getNowNanos();
+        if (!view.skippedIds.equals(skippedIds)) {
+            view.skippedIds = skippedIds;
+            view.firstSkipNanos = view.lastSkipNanos;
+        }
+    }
+
     Observations collectObservations() {
         long nowNanos = runtime.getNowNanos();
-        Observations observations =
-                new Observations(new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>());
+        Observations observations = new Observations(
+                new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>(), new TreeMap<>());
         views.forEach((memberId, view) -> {
+            if (!view.skippedIds.isEmpty() && view.lastSkipNanos - view.firstSkipNanos >= getLiveNanos()) {
+                observations.skippedIds().put(memberId, view.skippedIds);
+            }
             if (view.epochToken != 0) {
                 observations.epochTokens().put(memberId, view.epochToken);
             }
@@ -161,6 +183,10 @@ final class MemberMonitor {
             }
         });
         return observations;
+    }
+
+    private long getLiveNanos() {
+        return LIVE_LEASES * runtime.intervals().leaseNanos();
     }
 
     private long getReplacementNanos() {

@@ -13,14 +13,16 @@ import java.util.Set;
  * @param deadIds those that have been down for the replacement delay
  * @param admissionTokens the token of the empty node that asks to replace a member
  * @param epochTokens the token of the starting member that asks for a new epoch
+ * @param skippedIds the members without which a member was forced to start, once they have had time to answer
  */
 record Observations(
         Map<Integer, MemberReport> liveReports,
         Set<Integer> downIds,
         Set<Integer> deadIds,
         Map<Integer, Long> admissionTokens,
-        Map<Integer, Long> epochTokens) {
-    static final Observations NONE = new Observations(Map.of(), Set.of(), Set.of(), Map.of(), Map.of());
+        Map<Integer, Long> epochTokens,
+        Map<Integer, List<Integer>> skippedIds) {
+    static final Observations NONE = new Observations(Map.of(), Set.of(), Set.of(), Map.of(), Map.of(), Map.of());
 
     boolean isLive(int memberId) {
         return liveReports.containsKey(memberId);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Records an operator's intent in the shard map, or refuses it. The controller then moves the shards. */
 final class OperatorChanges {
     /** A map that no majority has committed must outrank every map that the lost majority may have committed unseen. */
-    private static final long FORCED_VERSION_STEP = 1 << 20;
+    static final long FORCED_VERSION_STEP = 1 << 20;
 
     private final ShardMap shardMap;
     private final Set<Integer> downIds;
@@ -123,7 +123,12 @@ final class OperatorChanges {
             throw createRefusal("Member %d is running, so it is not lost", executorId);
         }
         ShardRecords.listShardsLosingMajority(shardMap, lostIds).forEach(editor::startRecovery);
-        for (Member member : shardMap.getMembersList()) {
+        vacateMembers(editor, lostIds);
+    }
+
+    /** Gives up the data of {@code lostIds}. Their nodes can rejoin only as empty ones. */
+    static void vacateMembers(MapEditor editor, Set<Integer> lostIds) {
+        for (Member member : editor.listMembers()) {
             if (lostIds.contains(member.getMemberId())) {
                 boolean isOwner = MapPlanner.isRangeOwner(member);
                 editor.replaceLostMember(

@@ -27,12 +27,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the planner and the operator's changes against members that copy a shard at once. */
 class MapPlannerTest {
     private final Set<Integer> downIds = new HashSet<>();
     private final Set<Integer> deadIds = new HashSet<>();
+    private final Map<Integer, List<Integer>> skippedIds = new HashMap<>();
     private ShardMap shardMap = createMap(5, 2, 64);
     private int joinCount;
 
@@ -137,6 +139,24 @@ class MapPlannerTest {
         deadIds.addAll(downIds);
         planOnce(Map.of());
         assertThat(shardMap.getVersion()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a0 b0, a0 b0", "a0, c0", "a0 b0 d0, ''"})
+    void forcedStartGivesUpOneSideIfTheOtherIsARunningMajority(String downNames, String expectedNames) {
+        List.of(downNames.split(" "))
+                .forEach(name -> downIds.add(getMember(name).getMemberId()));
+        skippedIds.put(
+                getMember("c0").getMemberId(),
+                List.of(getMember("a0").getMemberId(), getMember("b0").getMemberId()));
+
+        planOnce(Map.of());
+
+        assertThat(shardMap.getMembersList().stream()
+                        .filter(member -> member.getState() == MemberState.INVITED)
+                        .map(Member::getNodeName)
+                        .collect(Collectors.joining(" ")))
+                .isEqualTo(expectedNames);
     }
 
     @Test
@@ -251,7 +271,8 @@ class MapPlannerTest {
                                     .build()));
         }
         long previousVersion = shardMap.getVersion();
-        shardMap = MapPlanner.planMap(shardMap, new Observations(reports, downIds, deadIds, admissionTokens, Map.of()));
+        shardMap = MapPlanner.planMap(
+                shardMap, new Observations(reports, downIds, deadIds, admissionTokens, Map.of(), skippedIds));
         joinCount += (int) shardMap.getShardsList().stream()
                 .flatMap(shard -> shard.getJoinsList().stream())
                 .filter(join -> join.getEpoch() > previousVersion)

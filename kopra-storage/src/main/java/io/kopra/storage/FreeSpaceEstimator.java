@@ -30,7 +30,7 @@ final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
     }
 
     /** A file that is deleted after the listing has length 0. So has the directory while no file descriptor is free. */
-    static long measureDirectoryBytes(Path storeDirectory) {
+    private static long measureDirectoryBytes(Path storeDirectory) {
         File[] files = storeDirectory.toFile().listFiles();
         return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A {@link GroupStore} and its index, in a {@link DataDirectory}. */
 record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
@@ -22,16 +23,21 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     /** Opens or creates the store, and migrates one of format 1, which may take long. */
     static LocalStore open(DataDirectory directory, long memoryBytes, Consumer<Throwable> readFailureListener)
             throws IOException {
-        if (!directory.hasCurrentFormat()) {
+        return open(
+                directory, memoryBytes, directory.createPagesDirectory().toFile()::getUsableSpace, readFailureListener);
+    }
+
+    static LocalStore open(
+            DataDirectory directory, long memoryBytes, LongSupplier freeBytes, Consumer<Throwable> readFailureListener)
+            throws IOException {
+        RocksLibrary.loadLibrary(directory.getOpenPath());
+        boolean isFormatRaised = !directory.hasCurrentFormat();
+        if (isFormatRaised) {
             // Opening the index adds column families, so a refusal must come first for the previous release to still
             // work.
-            RowMigration.checkSpace(
-                    FreeSpaceEstimator.measureDirectoryBytes(directory.createStoreDirectory()),
-                    0,
-                    directory.getOpenPath().toFile().getUsableSpace());
+            RowMigration.checkSpace(directory.createStoreDirectory(), freeBytes.getAsLong());
             directory.writeCurrentFormat();
         }
-        RocksLibrary.loadLibrary(directory.getOpenPath());
         long indexMemoryBytes = (long) (memoryBytes * INDEX_MEMORY_FRACTION);
         Path pagesPath = directory.createPagesDirectory();
         RocksIndex index = RocksIndex.open(directory.createStoreDirectory(), indexMemoryBytes, readFailureListener);
@@ -41,7 +47,7 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
                     GroupStoreSettings.fromMemory(memoryBytes - indexMemoryBytes),
                     new StoreResources(
                             LocalWalDirectory.createForSyncedFiles(pagesPath),
-                            pagesPath.toFile()::getUsableSpace,
+                            freeBytes,
                             index,
                             new NativeMemory(pagesPath.resolve("spill")),
                             InstantSource.system(),
@@ -50,7 +56,7 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
                                     .daemon()
                                     .start(task),
                             readFailureListener));
-            index.migrateRows(groups, pagesPath.toFile().getUsableSpace());
+            index.migrateRows(groups, isFormatRaised ? Long.MAX_VALUE : freeBytes.getAsLong());
             return new LocalStore(groups, index);
         } catch (IOException | RuntimeException e) {
             try (index) {

@@ -19,7 +19,6 @@ import io.kopra.storage.rocks.RocksIndex;
 import io.kopra.storage.rocks.RocksLibrary;
 import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -46,6 +45,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteOptions;
 
@@ -256,21 +257,44 @@ class LocalStoreTest {
     void raisesFormatOnlyIfTheMigrationHasSpace() throws Exception {
         writeFormat1Store(new SplittableRandom(1));
         Path formatFile = Files.writeString(path.resolve("FORMAT"), "kopra-data 1\n");
-        Path sparseFile = directory.createStoreDirectory().resolve("sparse");
-        try (RandomAccessFile file = new RandomAccessFile(sparseFile.toFile(), "rw")) {
-            file.setLength(path.toFile().getTotalSpace());
-        }
         List<Path> expectedFiles = listStoreFiles("");
         directory.close();
         directory = DataDirectory.open(path);
 
-        assertThatThrownBy(this::openStore).hasMessageContaining("MiB of free disk space");
+        assertThatThrownBy(() -> openStore(1 << 10)).hasMessageContaining("MiB of free disk space");
         assertThat(formatFile).hasContent("kopra-data 1");
         assertThat(listStoreFiles("")).hasSameElementsAs(expectedFiles);
 
-        Files.delete(sparseFile);
         openStore().close();
         assertThat(formatFile).hasContent("kopra-data 3");
+    }
+
+    @Test
+    void checksSpaceOfMigrationByTheNewSizeOfTheRows() throws Exception {
+        ByteString groupKey = StoreKeys.createGroupKey(1, "account");
+        try (RocksDB database = RocksDB.open(directory.createStoreDirectory().toString());
+                ColumnFamilyOptions options =
+                        new ColumnFamilyOptions().setCompressionType(CompressionType.LZ4_COMPRESSION);
+                CompactRangeOptions compaction = new CompactRangeOptions()
+                        .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce);
+                WriteOptions withoutWal = new WriteOptions().setDisableWAL(true)) {
+            ColumnFamilyHandle rows = database.createColumnFamily(
+                    new ColumnFamilyDescriptor("rows".getBytes(StandardCharsets.UTF_8), options));
+            for (long index = 0; index < 200_000; index++) {
+                ByteString key = ByteString.copyFromUtf8("search/body/english/term/" + (1_000_000_000 + index));
+                database.put(rows, withoutWal, groupKey.concat(key).toByteArray(), new byte[0]);
+            }
+            database.compactRange(rows, null, null, compaction);
+        }
+        Files.writeString(path.resolve("FORMAT"), "kopra-data 1\n");
+        long oldBytes = Files.size(listStoreFiles(".sst").getFirst());
+
+        assertThatThrownBy(() -> openStore(oldBytes * 3 / 2)).hasMessageContaining("needs 2 MiB of free disk space");
+        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 1");
+
+        try (LocalStore store = openStore(2 << 20)) {
+            assertThat(store.groups().readStatistics().tableFileBytes()).isBetween(oldBytes * 3 / 2, 2L << 20);
+        }
     }
 
     @Test
@@ -317,6 +341,10 @@ class LocalStoreTest {
 
     private LocalStore openStore() throws IOException {
         return LocalStore.open(directory, StorageSettings.MIN_MEMORY_BYTES, _ -> {});
+    }
+
+    private LocalStore openStore(long freeBytes) throws IOException {
+        return LocalStore.open(directory, StorageSettings.MIN_MEMORY_BYTES, () -> freeBytes, _ -> {});
     }
 
     private void applyAndClose(List<StoreWrite> writes) throws IOException {

@@ -15,6 +15,5 @@ record CheckpointOutput(
         SegmentWriter deltaSegments,
         SegmentWriter treeSegments,
         SegmentWriter logSegments,
-        IndexStore.Batch batch,
         Set<Integer> victimNumbers,
         boolean foldsEagerly) {}

@@ -40,6 +40,7 @@ final class CheckpointWriter {
     private final Memtable nextMemtable;
     private final Memtable victimKeys;
     private final CheckpointOutput output;
+    private final IndexStore.Batch batch;
 
     private final List<Task> tasks = new ArrayList<>();
     private final AtomicInteger nextTaskIndex = new AtomicInteger();
@@ -54,7 +55,8 @@ final class CheckpointWriter {
             Generation generation,
             Memtable memtable,
             Memtable victimKeys,
-            CheckpointOutput output) {
+            CheckpointOutput output,
+            IndexStore.Batch batch) {
         this.settings = settings;
         this.reader = reader;
         this.roots = roots;
@@ -63,6 +65,7 @@ final class CheckpointWriter {
         this.nextMemtable = generation.active();
         this.victimKeys = victimKeys;
         this.output = output;
+        this.batch = batch;
     }
 
     /**
@@ -97,7 +100,7 @@ final class CheckpointWriter {
         output.treeSegments().finishSegment();
         output.logSegments().finishSegment();
         LeakedPages.freeLeakedPages(reader, previous, output.victimNumbers());
-        reader.segments().prepareChanges(output.batch(), output.victimNumbers());
+        reader.segments().prepareChanges(batch, output.victimNumbers());
     }
 
     /** Called once the checkpoint is published. */
@@ -112,7 +115,7 @@ final class CheckpointWriter {
     private void planTasks() throws IOException {
         deleteRanges(IndexTable.HEADERS);
         for (KeyRange range : getTable(IndexTable.GROUPS).listDeletedRanges()) {
-            output.batch().deleteRange(IndexTable.GROUPS, range);
+            batch.deleteRange(IndexTable.GROUPS, range);
             tasks.add(writer -> freeGroups(range, writer));
         }
         planGroupTasks(memtable.listGroups(), slice -> writer -> writeChangedGroups(slice, writer));
@@ -134,7 +137,7 @@ final class CheckpointWriter {
         List<GroupKey> keys = groups.copyKeys();
         roots.prefetchRoots(keys);
         for (int index = 0; index < keys.size(); index++) {
-            groups.writeHeader(index, keys.get(index), output.batch());
+            groups.writeHeader(index, keys.get(index), batch);
             writeGroup(keys.get(index), groups.findRows(index), writer);
         }
     }
@@ -165,7 +168,7 @@ final class CheckpointWriter {
 
     private void deleteRanges(IndexTable table) throws IOException {
         for (KeyRange range : getTable(table).listDeletedRanges()) {
-            output.batch().deleteRange(table, range);
+            batch.deleteRange(table, range);
         }
     }
 
@@ -173,7 +176,7 @@ final class CheckpointWriter {
         deleteRanges(table);
         RowCursor cursor = getTable(table).openCursor(false);
         for (cursor.seekKey(Keys.EMPTY); cursor.isValid; cursor.advanceRow()) {
-            output.batch().writeValue(table, cursor.copyKey(), cursor.isTombstone() ? null : cursor.copyValueBytes());
+            batch.writeValue(table, cursor.copyKey(), cursor.isTombstone() ? null : cursor.copyValueBytes());
         }
     }
 
@@ -206,7 +209,7 @@ final class CheckpointWriter {
                 group, root, writes, isInVictim ? victimKeys.findRows(group, victimKeys.getPublishedBytes()) : null);
         if (!root.equals(previousRoot)) {
             byte[] encodedRoot = root.encodeRoot();
-            output.batch().writeValue(IndexTable.GROUPS, group.bytes(), root.tree() == null ? null : encodedRoot);
+            batch.writeValue(IndexTable.GROUPS, group.bytes(), root.tree() == null ? null : encodedRoot);
             roots.recordChange(group, previous.number() + 1, encodedRoot, previousRoot.encodeRoot());
         }
     }

@@ -132,12 +132,11 @@ final class Checkpointer {
                     new SegmentWriter(segments, deltaBuffer, settings.segmentBytes(), number, creationMillis),
                     new SegmentWriter(segments, treeBuffer, settings.segmentBytes(), number, creationMillis),
                     new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, creationMillis),
-                    batch,
                     victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
                     plan.foldsEagerly());
 
             CheckpointWriter writer =
-                    new CheckpointWriter(settings, reader, roots, generation, memtable, victimKeys, output);
+                    new CheckpointWriter(settings, reader, roots, generation, memtable, victimKeys, output, batch);
             writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
 

@@ -117,12 +117,22 @@ public final class GroupStore implements OrderedStore, Closeable {
     /** Waits for a checkpoint, or writes it, only if two memtables are full or have used their disk space. */
     @Override
     public void applyWrites(List<StoreWrite> writes, StoreProgress progress) throws IOException {
+        applyWrites(writes, progress, true);
+    }
+
+    /** Like {@link #applyWrites}, for rows that follow all stored ones, and so rewrite nothing. */
+    public void appendRows(List<StoreWrite> writes, StoreProgress progress) throws IOException {
+        applyWrites(writes, progress, false);
+    }
+
+    private void applyWrites(List<StoreWrite> writes, StoreProgress progress, boolean mayRewritePages)
+            throws IOException {
         if (isMemtableFull()) {
             isWriteStalled = generations.getCurrent().frozen() != null;
             runExclusively(this::replaceFullMemtable);
             isWriteStalled = false;
             maintenanceSignal.release();
-        } else if (hasExhaustedSpaceBudget()) {
+        } else if (mayRewritePages && hasExhaustedSpaceBudget()) {
             isWriteStalled = generations.getCurrent().frozen() != null;
             runExclusively(this::replaceMemtableForSpace);
             isWriteStalled = false;

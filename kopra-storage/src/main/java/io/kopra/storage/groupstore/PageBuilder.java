@@ -2,6 +2,7 @@ package io.kopra.storage.groupstore;
 
 import com.google.common.primitives.Chars;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -83,6 +84,11 @@ final class PageBuilder {
         }
         keys.appendEntry(entryCount, row.buffer, row.keyOffset, row.keyBytes);
         values.appendEntry(entryCount++, row.buffer, row.valueOffset, Math.max(0, row.valueBytes));
+    }
+
+    void addRow(ByteString key, ByteString value) {
+        keys.appendEntry(entryCount, key.asReadOnlyByteBuffer().slice(), 0, key.size());
+        values.appendEntry(entryCount++, value.asReadOnlyByteBuffer().slice(), 0, value.size());
     }
 
     void addChild(byte[] firstKey, PageRef child) {

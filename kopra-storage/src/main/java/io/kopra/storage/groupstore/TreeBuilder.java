@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,11 @@ final class TreeBuilder {
 
     void addRow(RowCursor row) throws IOException {
         getLevel(0).addRow(row);
+        splitLevel(0);
+    }
+
+    void addRow(ByteString key, ByteString value) throws IOException {
+        getLevel(0).addRow(key, value);
         splitLevel(0);
     }
 

@@ -98,6 +98,7 @@ public final class RocksIndex implements IndexStore {
     /**
      * Moves the rows of a format 1 store, if there are any, to {@code store}, before that has taken any other write.
      *
+     * @param freeBytes {@link Long#MAX_VALUE} if {@link RowMigration#checkSpace} has just passed
      * @throws IOException naming the necessary space, if that exceeds {@code freeBytes}
      */
     public void migrateRows(GroupStore store, long freeBytes) throws IOException {

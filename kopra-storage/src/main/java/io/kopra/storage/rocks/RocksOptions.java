@@ -39,7 +39,7 @@ final class RocksOptions implements AutoCloseable {
     static final int TABLE_FORMAT_VERSION = 7;
 
     /** The column family of format 1 that {@link RowMigration} empties. */
-    private static final byte[] FORMER_ROWS = "rows".getBytes(US_ASCII);
+    static final byte[] FORMER_ROWS = "rows".getBytes(US_ASCII);
 
     private static final long DEFAULT_WRITE_BUFFER_BYTES = 64 << 20;
 

@@ -9,10 +9,17 @@ import io.kopra.storage.groupstore.IndexStore;
 import io.kopra.storage.groupstore.IndexTable;
 import io.kopra.storage.groupstore.KeyRange;
 import io.kopra.storage.groupstore.StoreProgress;
+import io.kopra.storage.groupstore.StoredSizeCounter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -27,15 +34,55 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
     private static final int WRITE_BYTES = 16 << 10;
     private static final int MIB = 1 << 20;
 
-    /** Pages have no prefix compression, so they may be larger than the files that they replace. */
-    private static final double SPACE_FACTOR = 1.25;
+    /** Each checkpoint also pads its files, and replaces the last pages of the group that the previous one ended in. */
+    private static final double SPACE_FACTOR = 1.1;
 
     /** Above every group key, because no shard number begins with this byte. */
     private static final byte[] GROUPS_END = {(byte) 0xFF};
 
-    /** Throws an exception that names the necessary space, unless the rest of the copy fits in {@code freeBytes}. */
-    public static void checkSpace(long rowBytes, long copiedBytes, long freeBytes) throws IOException {
-        long neededBytes = (long) (rowBytes * SPACE_FACTOR) - copiedBytes;
+    /**
+     * Reads all rows of the format 1 store in {@code directory}, and changes no file. Compression decides their new size, which
+     * may be a multiple of the old.
+     *
+     * @throws IOException naming the necessary space, unless the copy fits in {@code freeBytes}
+     */
+    public static void checkSpace(Path directory, long freeBytes) throws IOException {
+        try (Options options = new Options();
+                DBOptions databaseOptions = new DBOptions();
+                ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()) {
+            if (RocksDB.listColumnFamilies(options, directory.toString()).stream()
+                    .noneMatch(name -> Arrays.equals(name, RocksOptions.FORMER_ROWS))) {
+                return;
+            }
+            List<ColumnFamilyHandle> handles = new ArrayList<>();
+            try (RocksDB database = RocksDB.openReadOnly(
+                    databaseOptions,
+                    directory.toString(),
+                    List.of(
+                            new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions),
+                            new ColumnFamilyDescriptor(RocksOptions.FORMER_ROWS, familyOptions)),
+                    handles)) {
+                checkSpace(database, handles.getLast(), new byte[0], freeBytes);
+            }
+        } catch (RocksDBException e) {
+            throw RocksFailures.translateOpenFailure(e, directory);
+        }
+    }
+
+    private static void checkSpace(RocksDB database, ColumnFamilyHandle rows, byte[] startKey, long freeBytes)
+            throws IOException, RocksDBException {
+        LOGGER.log(System.Logger.Level.INFO, "Measuring the disk space that the migration of the rows needs");
+        StoredSizeCounter counter = new StoredSizeCounter();
+        try (ReadOptions options = createScanOptions();
+                RocksIterator iterator = database.newIterator(rows, options)) {
+            for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
+                counter.addRow(
+                        UnsafeByteOperations.unsafeWrap(iterator.key()),
+                        UnsafeByteOperations.unsafeWrap(iterator.value()));
+            }
+            iterator.status();
+        }
+        long neededBytes = (long) (counter.finishCount() * SPACE_FACTOR);
         if (neededBytes > freeBytes) {
             throw new IOException(
                     "Migrating the rows to the current format needs %d MiB of free disk space, but %d MiB are free"
@@ -43,11 +90,17 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
         }
     }
 
+    private static ReadOptions createScanOptions() {
+        return new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+    }
+
     void migrateRows(long freeBytes) throws IOException {
         try {
             long rowBytes = database.getLongProperty(rows, "rocksdb.live-sst-files-size")
                     + database.getLongProperty(rows, "rocksdb.live-blob-file-size");
-            checkSpace(rowBytes, store.readStatistics().tableFileBytes(), freeBytes);
+            if (freeBytes < Long.MAX_VALUE) {
+                checkSpace(database, rows, findLastCopiedGroup(), freeBytes);
+            }
             LOGGER.log(System.Logger.Level.INFO, "Migrating {0} MiB of rows to the current format", rowBytes / MIB);
             copyRows();
             store.writeCheckpoint();
@@ -63,7 +116,7 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
 
     private void copyRows() throws IOException, RocksDBException {
         StoreProgress progress = index.readProgress();
-        try (ReadOptions options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
+        try (ReadOptions options = createScanOptions();
                 RocksIterator iterator = database.newIterator(rows, options)) {
             iterator.seek(findLastCopiedGroup());
             while (iterator.isValid()) {
@@ -74,7 +127,7 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
                     writes.add(new StoreWrite.Put(Table.ROWS, key, value));
                     sizeBytes += key.size() + value.size();
                 }
-                store.applyWrites(writes, progress);
+                store.appendRows(writes, progress);
             }
             iterator.status();
         }

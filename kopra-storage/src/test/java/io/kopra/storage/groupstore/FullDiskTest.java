@@ -66,10 +66,10 @@ class FullDiskTest {
     @Test
     void keepsTheSpaceForCleaningIfOlderDeltasMakeAFoldLarge() throws IOException {
         List<StoreWrite> deletes = createDeletes();
-        fixture.applyWrites(deletes.subList(0, 200));
+        fixture.applyWrites(deletes.subList(0, 225));
         fixture.store.writeCheckpoint();
 
-        fixture.applyWrites(deletes.subList(200, 201));
+        fixture.applyWrites(deletes.subList(225, 226));
         fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
 
         assertThat(fixture.store.readFlushedProgress().appliedSequence()).isEqualTo(fixture.sequence);

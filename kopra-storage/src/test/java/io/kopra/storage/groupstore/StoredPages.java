@@ -28,7 +28,7 @@ final class StoredPages {
                 new SegmentWriter(segments, BlockBuffer.allocateBlocks(WalFile.BLOCK_BYTES), Integer.MAX_VALUE, 1, 0);
         batch = fixture.index.startBatch();
         writer = new PageWriter(
-                reader, new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, batch, Set.of(), false));
+                reader, new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, Set.of(), false));
         writer.startGroup(group, false, GroupRoot.EMPTY);
     }
 
@@ -38,13 +38,8 @@ final class StoredPages {
     }
 
     PageRef writeLeaf(ByteString key, ByteString value) throws IOException {
-        Memtable memtable = new Memtable(new MemtableMemory(MemorySource.HEAP, 1 << 16), 0);
-        memtable.writeRow(group, key.toByteArray(), value);
-        memtable.publishWrites();
-        RowCursor row = memtable.findRows(group, memtable.getPublishedBytes()).openCursor(false);
-        row.seekKey(Keys.EMPTY);
         PageBuilder leaf = new PageBuilder(0);
-        leaf.addRow(row);
+        leaf.addRow(key, value);
         return leaf.writePage(1, writer);
     }
 

@@ -56,3 +56,9 @@ All four treat positions from the two sides of a jump as comparable. The simulat
 
 A new cluster into which nothing is restored starts at position 1, and so do the other groups of a cluster that restores only one.
 `RequestBatch.cluster_id` covers those.
+
+## Later changes
+
+Reuse after [a new cluster](k4_new_cluster_reuses_positions.md), [a rollback of a majority](k4_all_disks_rolled_back_reuses_positions.md) and
+[a forced start](k4_force_start_reuses_positions.md) was then shown on real processes. Every cluster now starts at its creation time, and the sum above has a
+further term, `Shard.position_offset`. Nodes also [order a jump](k5_position_decreases_during_jump.md) with their leases.

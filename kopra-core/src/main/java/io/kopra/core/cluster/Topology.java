@@ -22,6 +22,7 @@ public final class Topology {
     private final int site;
     private final List<String> procedureNames;
     private final Map<Integer, Member> membersById = new HashMap<>();
+    private final PendingJumps pendingJumps = new PendingJumps();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private List<String> quarantinedProcedureNames = List.of();
     private ShardMap shardMap;
@@ -128,6 +129,15 @@ public final class Topology {
 
     public void setDiskVerified(boolean isDiskVerified) {
         this.isDiskVerified = isDiskVerified;
+    }
+
+    public PendingJumps getPendingJumps() {
+        return pendingJumps;
+    }
+
+    /** Returns whether this node attests that a majority which includes it has lost no commit since the last jump. */
+    public boolean isHistoryVerified() {
+        return isDiskVerified && !pendingJumps.isJumpRequired();
     }
 
     /** Ends this node's votes in {@code shard}, until the shard's next epoch. */

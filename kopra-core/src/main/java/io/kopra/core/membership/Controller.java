@@ -12,6 +12,7 @@ import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.EpochRequest;
+import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.runtime.NodeRuntime;
@@ -29,6 +30,7 @@ final class Controller {
     private final FailureDetector detector;
     private final MapStore store;
     private final MemberMonitor monitor;
+    private final JumpRequests jumpRequests;
     private final BackupChanges backupChanges = new BackupChanges();
 
     /** A change has failed, and may yet have committed a map that no node has adopted. */
@@ -57,6 +59,7 @@ final class Controller {
         this.detector = detector;
         this.store = store;
         restartReadNanos = localVoter.incarnation() > 1 ? 0 : Long.MAX_VALUE;
+        jumpRequests = new JumpRequests(runtime);
         monitor = new MemberMonitor(runtime, topology, sender);
     }
 
@@ -111,6 +114,10 @@ final class Controller {
     }
 
     private ShardMap planMap(ShardMap shardMap) {
+        ShardMap jumped = jumpRequests.planMap(shardMap);
+        if (jumped.getVersion() > shardMap.getVersion()) {
+            return jumped;
+        }
         ShardMap planned = MapPlanner.planMap(shardMap, monitor.collectObservations());
         return planned.getVersion() > shardMap.getVersion()
                 ? planned
@@ -153,6 +160,11 @@ final class Controller {
 
     void handleEpochRequest(EpochRequest request) {
         monitor.handleEpochRequest(request.getMemberId(), request.getToken());
+        needsPlan = true;
+    }
+
+    void handleJumpRequest(JumpRequest request) {
+        jumpRequests.addRequest(request.getMemberId(), request.getToken());
         needsPlan = true;
     }
 

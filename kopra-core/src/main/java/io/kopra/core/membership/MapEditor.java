@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the successor of a shard map. Each shard that it changes gets the new version as its epoch. */
@@ -113,7 +114,24 @@ final class MapEditor {
     }
 
     void raisePositionOffset(long minPosition) {
-        positionOffset += Positions.computeJump(positionOffset, minPosition);
+        long jump = Positions.computeJump(positionOffset, minPosition);
+        positionOffset += jump;
+        if (jump > 0) {
+            // Ends the leases under which a node with an older map would serve the earlier positions.
+            IntStream.range(0, shards.size()).forEach(this::renewEpoch);
+        }
+    }
+
+    /** Starts an epoch whose positions no lost history of the shard has used, also if this map was rolled back. */
+    void raiseShardOffset(int index, long wallMillis) {
+        Shard shard = shards.get(index);
+        shards.set(
+                index,
+                shard.toBuilder()
+                        .setEpoch(version)
+                        .setRecoveryCount(shard.getRecoveryCount() + 1)
+                        .setPositionOffset(shard.getPositionOffset() + Positions.chooseExtraJump(wallMillis))
+                        .build());
     }
 
     private Join.Builder createJoin(int site, int formerMemberId) {

@@ -21,6 +21,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.EpochRequest;
+import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.MapNotice;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
@@ -199,6 +200,10 @@ public final class Membership {
 
     public void handleAdmissionRequest(AdmissionRequest request) {
         controller.handleAdmissionRequest(request);
+    }
+
+    public void handleJumpRequest(JumpRequest request) {
+        controller.handleJumpRequest(request);
     }
 
     /** A starting node uses no relay, so its link to the controller may be down. */

@@ -7,8 +7,8 @@ import io.kopra.core.proto.GroupStateOrBuilder;
 
 /**
  * The positions that clients see (journal/client-positions.md). A log position is an index in a group's log, and occurs
- * again if the log is lost. A client position is that index plus an offset, which grows when a shard recovers from a
- * lost majority or receives the backup of another cluster. So a client position never names two states of a group.
+ * again if the log is lost. A client position is that index plus an offset, which grows when a shard may have lost
+ * commits or receives the backup of another cluster. So a client position never names two states of a group.
  */
 public final class ClientPositions {
     private ClientPositions() {}
@@ -19,7 +19,7 @@ public final class ClientPositions {
     }
 
     public static long computeShardOffset(ShardMap shardMap, Shard shard) {
-        return shardMap.getPositionOffset() + shard.getRecoveryCount() * Positions.MIN_JUMP;
+        return shardMap.getPositionOffset() + shard.getRecoveryCount() * Positions.MIN_JUMP + shard.getPositionOffset();
     }
 
     /** Returns the offset of a group in {@code state}. */

@@ -9,6 +9,7 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.MessageSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.PendingJumps;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
@@ -16,6 +17,7 @@ import io.kopra.core.environment.Network;
 import io.kopra.core.membership.Membership;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.membership.copy.Resync;
+import io.kopra.core.membership.startup.JumpRequester;
 import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
@@ -58,6 +60,7 @@ final class RunningNode implements Membership.Host {
     private final Roles roles;
     private final RollbackGuard rollbackGuard;
     private final Membership membership;
+    private final JumpRequester jumpRequester;
     private final HeaderCheckpoints listingCheckpoints;
     private final NodeRecord nodeRecord;
     private final long runId;
@@ -133,6 +136,8 @@ final class RunningNode implements Membership.Host {
                 nodeRecord.getMaxLeaseNanos());
         rollbackGuard = new RollbackGuard(
                 runtime, topology, messenger, batches, nodeRecord, peerRecords, membership::handleRestart);
+        jumpRequester = new JumpRequester(topology, messenger, runId, membership::handleJumpRequest);
+        topology.getPendingJumps().setJumpRequired(check.requiresJump());
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         runtime.timers()
@@ -145,6 +150,10 @@ final class RunningNode implements Membership.Host {
             topology.setDiskVerified(false);
             resync = membership.startResync(nodeRecord, check::isExempt);
             runtime.timers().scheduleAfter(0, this::runTick);
+        } else if (check.requiresJump()) {
+            runtime.environment().diskProof().eraseProof();
+            membership.startVoting();
+            startProofOnceListed(0);
         } else {
             batches.startDiskProof(runId);
             membership.startVoting();
@@ -174,6 +183,7 @@ final class RunningNode implements Membership.Host {
             detector.runTick();
             roles.changeLog.settleAccepts();
         }
+        jumpRequester.advanceRequest();
         membership.runTick();
         peerRecords.saveChanges();
     }
@@ -212,9 +222,12 @@ final class RunningNode implements Membership.Host {
         }));
     }
 
-    /** A restart loses the change lists of copied groups until they are stored, and must then repeat the resync. */
+    /**
+     * A restart loses the change lists of copied groups until they are stored, and must then repeat the resync. It also
+     * loses the need for a jump, which only a start without a proof finds again.
+     */
     private void startProofOnceListed(long listedSequence) {
-        if (roles.changeLog.isSettledThrough(listedSequence)) {
+        if (roles.changeLog.isSettledThrough(listedSequence) && topology.isHistoryVerified()) {
             peerRecords.deleteResyncBaseline();
             batches.runAfterSync(() -> batches.startDiskProof(runId));
         } else {
@@ -349,6 +362,12 @@ final class RunningNode implements Membership.Host {
     }
 
     private void receiveGroupMessage(MessageSender sender, ReplicaMessage message) {
+        PendingJumps jumps = topology.getPendingJumps();
+        if (!jumps.isEmpty()
+                && sender.memberId() != topology.getMemberId()
+                && jumps.blocksGroup(topology.computeShard(message.groupId()), message.groupId())) {
+            return;
+        }
         Replica cached = replicas.findReplica(message.groupId());
         if (cached != null) {
             handleIfFromVoter(cached, sender, message);
@@ -378,6 +397,8 @@ final class RunningNode implements Membership.Host {
             roles.forwarder.handleResponse(message.getForwardedResponse());
         } else if (message.hasMembership()) {
             membership.handleMessage(sender, message.getMembership());
+        } else if (message.hasJumpRequest()) {
+            jumpRequester.handleRequest(sender.getMemberId(), message.getJumpRequest());
         } else if (peer != null) {
             switch (message.getKindCase()) {
                 case HEARTBEAT -> detector.handleHeartbeat(peer, message.getHeartbeat(), frame);
@@ -391,7 +412,7 @@ final class RunningNode implements Membership.Host {
                 case CATCH_UP -> roles.handleCatchUpMessage(peer, frame.getShardMapVersion(), message.getCatchUp());
                 case BACKLOG_REQUEST -> roles.grantor.handleBacklogRequest(peer, message.getBacklogRequest());
                 case BACKLOG_PAGE -> roles.backlog.handlePage(peer, message.getBacklogPage());
-                case FORWARDED_CALL, FORWARDED_RESPONSE, HANDSHAKE, MEMBERSHIP, KIND_NOT_SET -> {}
+                case FORWARDED_CALL, FORWARDED_RESPONSE, HANDSHAKE, MEMBERSHIP, JUMP_REQUEST, KIND_NOT_SET -> {}
             }
         }
     }
@@ -413,6 +434,7 @@ final class RunningNode implements Membership.Host {
         roles.grantor.handleNewMap(previous);
         clocks.removeFormerMembers();
         membership.handleNewMap(previousPeers);
+        jumpRequester.advanceRequest();
     }
 
     /** Returns when the next frame or batch is due. */

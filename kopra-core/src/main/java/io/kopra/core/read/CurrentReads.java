@@ -265,7 +265,9 @@ public final class CurrentReads {
         if (waiter.call.isDone()) {
             return true;
         }
-        if (voters == null || !replica.hasRows()) {
+        if (voters == null
+                || !replica.hasRows()
+                || localVoter.topology().getPendingJumps().blocksGroup(replica.getShard(), replica.getGroupId())) {
             return actions.add(waiter.call::routeAgain);
         }
         if (waiter.queryId != 0) {

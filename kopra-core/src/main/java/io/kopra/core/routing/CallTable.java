@@ -3,6 +3,7 @@ package io.kopra.core.routing;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.core.cluster.PendingJumps;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
@@ -11,6 +12,8 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.IndexedSet;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The admitted calls of a node. It bounds their memory, and ends each one that times out or has no majority. */
@@ -24,6 +27,7 @@ public final class CallTable {
     private final Consumer<PendingCall> router;
     private final SlowRequests slowRequests = new SlowRequests();
     private final IndexedSet<PendingCall> calls = new IndexedSet<>();
+    private List<PendingCall> blockedCalls = new ArrayList<>();
     private long byteCount;
 
     public CallTable(NodeRuntime runtime, Topology topology, ReplicaCache replicas, Consumer<PendingCall> router) {
@@ -58,7 +62,28 @@ public final class CallTable {
     }
 
     void routeCall(PendingCall call) {
-        router.accept(call);
+        if (!awaitsJump(call)) {
+            router.accept(call);
+            return;
+        }
+        if (blockedCalls.isEmpty()) {
+            runtime.timers().scheduleAfter(runtime.intervals().getLingerNanos(), this::routeBlockedCalls);
+        }
+        blockedCalls.add(call);
+    }
+
+    /** Before a jump, a snapshot shows only positions that the surviving history has always had. */
+    private boolean awaitsJump(PendingCall call) {
+        PendingJumps jumps = topology.getPendingJumps();
+        return jumps.blocksGroup(call.getShard(), call.getRequest().getGroupId())
+                && topology.findVotersIfVoting(call.getShard()) != null
+                && (needsMajority(call) || jumps.isUnconfirmed(call.getShard()));
+    }
+
+    private void routeBlockedCalls() {
+        List<PendingCall> dueCalls = blockedCalls;
+        blockedCalls = new ArrayList<>();
+        dueCalls.stream().filter(call -> !call.isDone()).forEach(this::routeCall);
     }
 
     void removeCall(PendingCall call) {
@@ -76,7 +101,10 @@ public final class CallTable {
             } else if (nowNanos >= call.getOrigin().deadlineNanos()) {
                 call.sendError(
                         ErrorCode.UNAVAILABLE,
-                        "The request timed out at node " + runtime.settings().nodeName());
+                        "The request timed out at node " + runtime.settings().nodeName()
+                                + (awaitsJump(call)
+                                        ? ", which waits for a position jump. That needs a majority of the system shard"
+                                        : ""));
             }
         }
     }

@@ -19,6 +19,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
@@ -189,7 +190,13 @@ class DiskLossScenarioTest {
         assertThat(script.readCount(survivingGroupId, A)).isEqualTo(3);
         // Only witnesses of this group survived, so it has its position and no rows.
         assertThat(script.getCounter(A, "emptied_groups")).isEqualTo(1);
-        assertThat(script.commitWrite(A)).isEqualTo(Positions.MIN_JUMP + 2);
+        // Positions have jumped once for the recovery, and once because D started with no verified majority.
+        assertThat(script.commitWrite(A))
+                .isEqualTo(2 * Positions.MIN_JUMP
+                        + ShardRecords.getSystemShard(
+                                        script.cluster.getMembership().getLatestMap())
+                                .getPositionOffset()
+                        + 2);
         assertThat(script.cluster.getMembership().getLatestMap().getRecoveryMemberId())
                 .isZero();
 

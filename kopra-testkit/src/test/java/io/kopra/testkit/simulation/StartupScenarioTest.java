@@ -11,6 +11,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.kopra.api.Positions;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
@@ -221,7 +222,7 @@ class StartupScenarioTest {
     }
 
     @Test
-    void rebootedClusterRunsWithinALeaseDurationAndChangesNoMap() {
+    void rebootedClusterRunsWithinALeaseDurationAndCommitsOneJump() {
         script.commitWrite(A);
 
         script.cluster.getMachines().forEach(machine -> machine.cutPower().run());
@@ -229,7 +230,10 @@ class StartupScenarioTest {
 
         assertThat(List.of(A, B, C, D, E))
                 .map(this::getStatus)
-                .allMatch(status -> status.getState() == NodeState.RUNNING && status.getShardMapVersion() == 1);
+                .allMatch(status -> status.getState() == NodeState.RUNNING);
+        assertThat(script.commitWrite(A)).isBetween(Positions.MIN_JUMP, 2 * Positions.MIN_JUMP);
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(List.of(A, B, C, D, E)).map(this::getStatus).allMatch(status -> status.getShardMapVersion() == 2);
     }
 
     /** Otherwise A would commit on its own vote, C's lost one, and one that B casts after it has answered C. */

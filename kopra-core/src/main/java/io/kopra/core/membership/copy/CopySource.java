@@ -157,7 +157,7 @@ public final class CopySource {
     }
 
     private void listHeaders(Member joiner, CopyRequest request) {
-        boolean isDiskVerified = topology.isDiskVerified();
+        boolean isDiskVerified = request.hasResyncScope() ? topology.isHistoryVerified() : topology.isDiskVerified();
         ScopeIndex index = request.hasResyncScope()
                 ? checkpoints.findScopeIndex(request.getResyncScope(), request.getShard(), request.getShard() + 1)
                 : null;

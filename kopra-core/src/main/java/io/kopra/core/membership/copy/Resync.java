@@ -33,6 +33,7 @@ public final class Resync {
     private final ResyncBaseline baseline;
     private final BitSet baselineShards;
     private final long runId;
+    private final boolean isFirstRun;
     private final IntPredicate isExempt;
     private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
     private final BitSet shards;
@@ -55,6 +56,7 @@ public final class Resync {
         baseline = nodeRecord.getResyncBaseline();
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
         runId = nodeRecord.getRunsList().getLast().getRunId();
+        isFirstRun = nodeRecord.getIncarnation() == 1;
         shards = ShardRecords.findReliedOnShards(topology.getShardMap(), nodeRecord, copier.getCopiedJoinEpochs());
         unsummarizedShards = (BitSet) shards.clone();
         unfinishedShards = (BitSet) shards.clone();
@@ -102,6 +104,7 @@ public final class Resync {
                     && (ShardRecords.countSources(record, this::hasVerifiedSummary) >= ShardRecords.getMajority(record)
                             || streamSourceIds(shard).noneMatch(this::lacksSummary))) {
                 unsummarizedShards.clear(shard);
+                recordVerifiedSources(record, ShardRecords.countSources(record, this::hasVerifiedSummary));
                 if (needsListing(shard)) {
                     streamSourceIds(shard).filter(this::lacksSummary).forEach(copier::recordSilentSource);
                     copier.queueResync(shard, this);
@@ -109,6 +112,13 @@ public final class Resync {
                     finishShard(shard);
                 }
             }
+        }
+    }
+
+    /** Unless a majority is verified, all that held a commit may have lost it, and its position must not recur. */
+    void recordVerifiedSources(Shard record, int verifiedCount) {
+        if (verifiedCount < ShardRecords.getMajority(record) && !isFirstRun) {
+            topology.getPendingJumps().setJumpRequired(true);
         }
     }
 

@@ -71,7 +71,7 @@ final class ResyncSummaries {
 
     void handleRequest(int memberId, ResyncScope scope) {
         long mapVersion = topology.getShardMap().getVersion();
-        boolean isDiskVerified = topology.isDiskVerified();
+        boolean isDiskVerified = topology.isHistoryVerified();
         HeaderScan scan = scansByMemberId.get(memberId);
         if (scan != null && !scan.isFinished) {
             return;

@@ -207,7 +207,8 @@ public final class ShardCopier {
     void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
         copies.remove(shard);
         terms.renewHeldTerms(shard);
-        // In term 0 a member continues only its own rounds, so each group of the former member would need an election.
+        // A member whose shard returns has forgotten its ballots of term 0, and could repeat one. In that term it would
+        // also continue only its own rounds, so each group of the former member would need an election.
         if (terms.getTerm(shard, topology.getSite()) == 0) {
             terms.startTerm(shard, topology.getSite());
         }

@@ -212,6 +212,10 @@ final class ShardCopy {
         if (needsMajority && SiteSets.countSites(completeSites) < ShardRecords.getMajority(record)) {
             return;
         }
+        if (resync != null) {
+            // A source may have restarted since its summary.
+            resync.recordVerifiedSources(record, SiteSets.countSites(completeSites));
+        }
         if (isOverdue) {
             unansweredIds.forEach(copier::recordSilentSource);
         } else if (!unansweredIds.stream().allMatch(copier::isSilentSource)) {

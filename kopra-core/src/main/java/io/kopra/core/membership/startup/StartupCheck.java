@@ -67,6 +67,7 @@ public final class StartupCheck {
     private long quorumNanos = Long.MAX_VALUE;
     private int queryCount;
     private boolean isFinished;
+    private boolean isForced;
     private boolean isQuerying = true;
 
     /** {@code isNewMember} means that this process was admitted under the member id, which thus has cast no vote. */
@@ -187,7 +188,13 @@ public final class StartupCheck {
     /** Takes the operator's word for this disk, in place of the answers that the check lacks now. */
     public void forceStart() {
         hasUnrecoverableLoss = false;
+        isForced = true;
         skipMembers(listSilentPeers().stream().map(Member::getMemberId).toList());
+    }
+
+    /** Returns whether the disk may lack commits that no resync is sure to notice. */
+    public boolean requiresJump() {
+        return !isDiskProven && (isForced || (shardMap.getSitesCount() == 1 && nodeRecord.getIncarnation() > 0));
     }
 
     /** The queries go on during a resync, which must learn of a source that has become empty. */

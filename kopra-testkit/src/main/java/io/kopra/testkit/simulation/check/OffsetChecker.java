@@ -8,13 +8,16 @@ import io.kopra.testkit.simulation.cluster.Violation;
 
 /**
  * Checks that a position from before a jump is refused after it, and turns client positions into the log positions that
- * the other checks use. Every offset in a simulation is a multiple of {@link Positions#MIN_JUMP}.
+ * the other checks use. Every offset in a simulation is a multiple of {@link #OFFSET_UNIT}, and no log is that long.
  */
 public final class OffsetChecker {
+    /** See {@link Positions#chooseExtraJump}. */
+    private static final long OFFSET_UNIT = 1_000_000;
+
     private OffsetChecker() {}
 
     public static long removeOffset(long position) {
-        return position % Positions.MIN_JUMP;
+        return position % OFFSET_UNIT;
     }
 
     /** Returns whether {@code response} refuses a position of another offset, which needs no further check. */
@@ -26,7 +29,7 @@ public final class OffsetChecker {
         };
         if (position == 0
                 || response.getPosition() == 0
-                || position / Positions.MIN_JUMP == response.getPosition() / Positions.MIN_JUMP) {
+                || position / OFFSET_UNIT == response.getPosition() / OFFSET_UNIT) {
             return false;
         }
         Violation.requireTrue(

@@ -1,0 +1,51 @@
+package io.kopra.core.membership;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.runtime.NodeRuntime;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The members that have asked for the positions of their shards to jump. One map answers all of them. */
+final class JumpRequests {
+    /** A member repeats its request, so an expired one has been answered or is from a stopped process. */
+    private record Request(long token, long expiryNanos) {}
+
+    private final NodeRuntime runtime;
+    private final Map<Integer, Request> requestsByMemberId = new HashMap<>();
+
+    JumpRequests(NodeRuntime runtime) {
+        this.runtime = runtime;
+    }
+
+    void addRequest(int memberId, long token) {
+        requestsByMemberId.put(
+                memberId,
+                new Request(token, runtime.getNowNanos() + runtime.intervals().leaseNanos()));
+    }
+
+    /** Returns the map that answers the requests, or {@code shardMap} itself if it does. */
+    ShardMap planMap(ShardMap shardMap) {
+        requestsByMemberId.values().removeIf(request -> request.expiryNanos() <= runtime.getNowNanos());
+        if (requestsByMemberId.isEmpty()) {
+            return shardMap;
+        }
+        MapEditor editor = new MapEditor(shardMap);
+        IntStream.Builder shards = IntStream.builder();
+        for (Member member : shardMap.getMembersList()) {
+            Request request = requestsByMemberId.get(member.getMemberId());
+            if (request != null && request.token() != member.getJumpToken()) {
+                editor.updateMember(member.toBuilder().setJumpToken(request.token()));
+                IntStream.range(0, shardMap.getShardsCount())
+                        .filter(index -> ShardRecords.isStoredBy(
+                                shardMap.getShards(index), member.getSite(), member.getMemberId()))
+                        .forEach(shards);
+            }
+        }
+        long wallMillis = runtime.environment().clock().getWallMillis();
+        shards.build().distinct().forEach(index -> editor.raiseShardOffset(index, wallMillis));
+        return editor.buildMap();
+    }
+}

@@ -1,0 +1,179 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Positions;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.WatchRequest;
+import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Schedules in which a majority may have lost commits, or nodes learn of a position jump at different times. */
+class JumpScenarioTest {
+    private static final List<Integer> ALL_SITES = List.of(A, B, C, D, E);
+
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void positionsAreNotReusedAfterEveryDiskIsRestored(boolean keepsProofs) {
+        List<Runnable> restarts = stopSites(ALL_SITES);
+        List<MachineData.Backup> backups = createBackups(ALL_SITES);
+        restarts.forEach(Runnable::run);
+        long lostPosition = commitLostWrites();
+
+        restoreBackups(ALL_SITES, backups, keepsProofs);
+
+        assertRefusesPosition(A, lostPosition);
+    }
+
+    @Test
+    void positionsAreNotReusedWhileAMinorityKeepsRunning() {
+        List<Integer> sites = List.of(A, B, C);
+        Runnable heal = script.isolateSites(D, E);
+        List<Runnable> restarts = stopSites(sites);
+        List<MachineData.Backup> backups = createBackups(sites);
+        restarts.forEach(Runnable::run);
+        long lostPosition = commitLostWrites();
+
+        restoreBackups(sites, backups, false);
+        heal.run();
+
+        assertRefusesPosition(D, lostPosition);
+    }
+
+    @Test
+    void positionsAreNotReusedAfterAForcedStartOnAnOldDisk() {
+        Runnable heal = script.isolateSites(D, E);
+        List<MachineData.Backup> backups = createBackups(List.of(C));
+        long lostPosition = commitLostWrites();
+        stopSites(List.of(A, B));
+        restoreBackups(List.of(C), backups, false);
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+
+        script.changeMembership(C, MembershipChange.newBuilder().setForceStart(true));
+
+        assertRefusesPosition(C, lostPosition);
+        // An incremental backup compares this before it takes an equal log position for an unchanged group.
+        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
+                .extracting(Shard::getRecoveryCount)
+                .containsOnly(1);
+    }
+
+    @Test
+    void restartBeforeTheJumpDoesNotCancelIt() {
+        Runnable heal = script.dropMessages(_ -> true);
+        ALL_SITES.forEach(site -> script.getMachine(site).cutPower().run());
+        script.runUntil(() -> ALL_SITES.stream().allMatch(this::isRunning));
+        script.runFor(2 * LEASE_NANOS);
+
+        stopSites(ALL_SITES).forEach(Runnable::run);
+        heal.run();
+
+        assertRefusesPosition(A, 1);
+        script.auditCluster();
+    }
+
+    @Test
+    void positionsDoNotJumpAfterAMinorityRebootsOrEveryProcessRestarts() {
+        List.of(A, B).forEach(site -> script.getMachine(site).cutPower().run());
+        script.runUntil(() -> ALL_SITES.stream()
+                .allMatch(site -> isRunning(site) && script.getMachine(site).hasDiskProof()));
+        stopSites(ALL_SITES).forEach(Runnable::run);
+
+        assertThat(script.commitWrite(A)).isLessThan(10);
+    }
+
+    @Test
+    void currentReadsDoNotGoBackWhileAReaderLacksTheJump() {
+        script.makeReader(GROUP_ID, B);
+        Runnable heal = script.isolateSites(B);
+        script.getMachine(A)
+                .changeMembership(
+                        MembershipChange.newBuilder().setMinPosition(1).build(), _ -> {});
+        List<PendingResponse> homeReads = new ArrayList<>();
+        long initialReadCount = script.getCounter(B, "local_reads");
+        while (homeReads.stream()
+                .noneMatch(read -> read.isAnswered() && read.awaitResponse().getPosition() > Positions.MIN_JUMP)) {
+            assertThat(homeReads).hasSizeLessThan(1_000);
+            homeReads.add(script.submit(A, script.createRead(GROUP_ID)));
+            script.submit(B, script.createRead(GROUP_ID));
+            script.runFor(ROUND_TRIP_NANOS / 9);
+        }
+
+        Response laterRead = script.submit(B, script.createRead(GROUP_ID)).awaitResponse();
+
+        assertThat(script.getCounter(B, "local_reads")).isGreaterThan(initialReadCount);
+        assertThat(laterRead.getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+        heal.run();
+        script.auditCluster();
+    }
+
+    private List<Runnable> stopSites(List<Integer> sites) {
+        return sites.stream().map(site -> script.getMachine(site).killProcess()).toList();
+    }
+
+    private List<MachineData.Backup> createBackups(List<Integer> sites) {
+        return sites.stream()
+                .map(site -> script.getMachine(site).getData().createBackup())
+                .toList();
+    }
+
+    private void restoreBackups(List<Integer> sites, List<MachineData.Backup> backups, boolean keepsProofs) {
+        // The safety checks would report the commits that the rollback loses.
+        script.cluster.removeObserver(script.testbed.checker());
+        List<Runnable> restarts = IntStream.range(0, sites.size())
+                .mapToObj(index ->
+                        script.getMachine(sites.get(index)).getData().restoreBackup(backups.get(index), keepsProofs))
+                .toList();
+        script.runFor(LEASE_NANOS);
+        restarts.forEach(Runnable::run);
+    }
+
+    private long commitLostWrites() {
+        script.commitWrite(A);
+        return script.commitWrite(A);
+    }
+
+    private boolean isRunning(int site) {
+        NodeStatus status = script.getMachine(site).getStatus();
+        return status != null && status.getState() == NodeState.RUNNING;
+    }
+
+    private void assertRefusesPosition(int site, long lostPosition) {
+        assertThat(script.commitWrite(site)).isGreaterThan(Positions.MIN_JUMP);
+        Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
+        write.getCommitBuilder().setBasePosition(lostPosition);
+        Request.Builder watch = script.createRequest(GROUP_ID)
+                .setWatch(WatchRequest.newBuilder().setAfterPosition(lostPosition));
+
+        assertThat(script.execute(site, write.build())
+                        .awaitResponse()
+                        .getError()
+                        .getCode())
+                .isEqualTo(ErrorCode.STALE_POSITION);
+        assertThat(script.submit(site, watch.build()).awaitResponse().getError().getCode())
+                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+}

@@ -2,7 +2,6 @@ package io.kopra.core.replica;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.Placements;
@@ -97,8 +96,8 @@ final class HeaderCache {
                             offset,
                             Math.min(partBytes, headerBytes - offset));
         }
-        return StoredMessages.parseMessage(
-                GroupHeader.parser(), UnsafeByteOperations.unsafeWrap(headerCopy, 0, headerBytes));
+        // The header's byte fields share the memory that it is parsed from, and the next call overwrites headerCopy.
+        return StoredMessages.parseMessage(GroupHeader.parser(), ByteString.copyFrom(headerCopy, 0, headerBytes));
     }
 
     /** Describes the stored header, so the caller must know that the group has no replica on the heap. */

@@ -108,6 +108,23 @@ class GroupLookupTest {
     }
 
     @Test
+    void keepsTheBytesOfAHeaderWhenAnotherIsFound() {
+        for (String groupId : List.of("first", "other")) {
+            Replica replica = createIdleReplica(groupId);
+            replica.setState(GroupState.newBuilder()
+                    .setLastDeletion(LastDeletion.newBuilder().setNextRecordKey(ByteString.copyFromUtf8(groupId)))
+                    .build());
+            cacheHeader(replica);
+        }
+        GroupHeader first = headers.findHeader("first");
+
+        assertThat(headers.findHeader("other")).isNotNull();
+
+        assertThat(first.getState().getLastDeletion().getNextRecordKey().toStringUtf8())
+                .isEqualTo("first");
+    }
+
+    @Test
     void neverReplacesChangedHeaderByInitialOne() {
         List<HeaderCache.EncodedSlot> initialSlots = new ArrayList<>();
         for (int index = 0; index < 200; index++) {

@@ -4,17 +4,24 @@ import io.kopra.core.proto.Frame;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What this node knows of one member's clock. <i>Peer time</i> is that clock, shifted at each of the member's restarts so
  * that it continues from its last known value. It never advances faster than the member's clock.
  */
 final class PeerClock {
-    /** About 50 leases at one probe a tick, and 5 at the highest rate. Dropping a sample only shortens a measurement. */
+    /** Dropping a sample only shortens a measurement. */
     private static final int MAX_SAMPLES = 512;
+
+    /** With this spacing, the older samples reach back twice as far as the longest lease, at any rate of probes. */
+    private static final long OLD_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** By the lease time at which a probe left this node: an upper bound of the peer time at that moment. */
     private final NavigableMap<Long, Long> samples = new TreeMap<>();
+
+    /** Some of the samples that have left {@link #samples}. */
+    private final NavigableMap<Long, Long> oldSamples = new TreeMap<>();
 
     private int incarnation;
     private long runId;
@@ -51,7 +58,13 @@ final class PeerClock {
     void recordProbeReply(long probeSentNanos) {
         samples.merge(probeSentNanos, latestNanos, Math::max);
         if (samples.size() > MAX_SAMPLES) {
-            samples.pollFirstEntry();
+            Map.Entry<Long, Long> oldest = samples.pollFirstEntry();
+            if (oldSamples.isEmpty() || oldest.getKey() - oldSamples.lastKey() >= OLD_SAMPLE_INTERVAL_NANOS) {
+                oldSamples.put(oldest.getKey(), oldest.getValue());
+            }
+            if (oldSamples.size() > MAX_SAMPLES) {
+                oldSamples.pollFirstEntry();
+            }
         }
     }
 
@@ -60,7 +73,8 @@ final class PeerClock {
      * probe with the same lease time does not count: on a stopped clock, it may have left long before.
      */
     long measureNanos(long startNanos, long peerEndNanos) {
-        Map.Entry<Long, Long> sample = samples.higherEntry(startNanos);
+        Map.Entry<Long, Long> oldSample = oldSamples.higherEntry(startNanos);
+        Map.Entry<Long, Long> sample = oldSample == null ? samples.higherEntry(startNanos) : oldSample;
         return sample == null ? 0 : Math.max(0, peerEndNanos - sample.getValue());
     }
 }

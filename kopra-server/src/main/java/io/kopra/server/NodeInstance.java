@@ -4,6 +4,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.node.Node;
@@ -173,7 +174,17 @@ final class NodeInstance {
                 MappedDiskProof.openProof(resources.getDataDirectory().getPath()),
                 network,
                 reactor.getWorkers(),
-                this::reportDataLoss);
+                new DataLossHandler() {
+                    @Override
+                    public void accept(String reason) {
+                        reportDataLoss(reason);
+                    }
+
+                    @Override
+                    public void handleRemoval(String reason) {
+                        reportFailure(new MemberRemovedException(reason));
+                    }
+                });
     }
 
     private void receiveFrame(Frame frame) {

@@ -33,6 +33,7 @@ public final class DataDirectory implements Closeable {
     private static final String LOCK_FILE = "LOCK";
     private static final String DATA_DIRECTORY = "data";
     private static final String SET_ASIDE_DIRECTORY = "set-aside";
+    private static final String DELETED_DIRECTORY = "deleted";
     private static final String REASON_FILE = "REASON";
 
     private static final FileAttribute<?> OWNER_ONLY =
@@ -76,6 +77,7 @@ public final class DataDirectory implements Closeable {
                 directory.writeCurrentFormat();
             }
             directory.finishSettingAside();
+            DurableFiles.deleteTree(directory.getOpenPath().resolve(DELETED_DIRECTORY));
             return directory;
         } catch (IOException e) {
             try (directory) {
@@ -175,6 +177,18 @@ public final class DataDirectory implements Closeable {
         DurableFiles.syncDirectory(dataPath);
         Files.writeString(reasonFile, OpenDirectory.replaceOpenPaths(reason) + "\n");
         finishSettingAside();
+    }
+
+    /** Like {@link #setDataAside}, but deletes the data, and any that was set aside. The next start finishes a partial deletion. */
+    public synchronized void deleteData() throws IOException {
+        checkNames();
+        closeSubdirectories();
+        DurableFiles.deleteTree(getOpenPath().resolve(SET_ASIDE_DIRECTORY));
+        Path deletedPath = getOpenPath().resolve(DELETED_DIRECTORY);
+        Files.move(getOpenPath().resolve(DATA_DIRECTORY), deletedPath, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncDirectory(getOpenPath());
+        DurableFiles.deleteTree(deletedPath);
+        DurableFiles.syncDirectory(getOpenPath());
     }
 
     /** Unlike {@link Files#exists}, it does not report an I/O error as an absent file. */

@@ -77,6 +77,21 @@ class DataDirectoryTest {
     }
 
     @Test
+    void deletesAllDataAndCompletesAnInterruptedDeletion() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(path)) {
+            directory.setDataAside("earlier reason");
+            Files.createFile(directory.createWalDirectory().resolve("segment"));
+            directory.deleteData();
+        }
+        assertThat(DurableFiles.listNames(path)).containsExactlyInAnyOrder("FORMAT", "LOCK");
+
+        Files.createDirectories(path.resolve("deleted/wal"));
+        DataDirectory.open(path).close();
+
+        assertThat(DurableFiles.listNames(path)).containsExactlyInAnyOrder("FORMAT", "LOCK");
+    }
+
+    @Test
     void completesInterruptedSettingAside() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {
             directory.setDataAside("earlier reason");

@@ -1,6 +1,5 @@
 package io.kopra.core.environment;
 
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,4 +16,4 @@ public record Environment(
         DiskProof diskProof,
         Network network,
         Workers workers,
-        Consumer<String> dataLossHandler) {}
+        DataLossHandler dataLossHandler) {}

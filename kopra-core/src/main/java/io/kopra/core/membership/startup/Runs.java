@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DiskProof;
@@ -10,6 +11,7 @@ import io.kopra.core.proto.Run;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The history of a member's incarnations, and its comparison with what a peer has seen. */
@@ -110,6 +112,38 @@ public final class Runs {
             }
         }
         return null;
+    }
+
+    /** Passes {@code loss}, a result of {@link #findLossInMap}, to the host. */
+    public static void reportLossInMap(
+            NodeRuntime runtime, NodeRecord own, ShardMap previous, ShardMap next, String loss) {
+        if (isDataRedundant(own, previous, next)) {
+            runtime.environment().dataLossHandler().handleRemoval(loss);
+        } else {
+            runtime.environment().dataLossHandler().accept(loss);
+        }
+    }
+
+    /**
+     * Returns whether the member is removed, and another has a whole copy of each of its shards. After the recovery of a lost
+     * majority, or at an address that is still a member's, an operator may need this disk.
+     */
+    static boolean isDataRedundant(NodeRecord own, ShardMap previous, ShardMap next) {
+        Member member = ShardRecords.findMemberById(previous, own.getMemberId());
+        return member != null
+                && ShardRecords.findMember(
+                                next,
+                                other -> other.getMemberId() == member.getMemberId()
+                                        || other.getAddress().equals(member.getAddress()))
+                        == null
+                && IntStream.range(0, next.getShardsCount())
+                        .filter(shard ->
+                                ShardRecords.isStoredBy(previous.getShards(shard), own.getSite(), own.getMemberId()))
+                        .allMatch(shard ->
+                                ShardRecords.getSourceId(next.getShards(shard), own.getSite()) != ShardRecords.NO_MEMBER
+                                        && !next.getShards(shard).getIsRecovering()
+                                        && next.getShards(shard).getRecoveryCount()
+                                                == previous.getShards(shard).getRecoveryCount());
     }
 
     private static boolean hasJoined(NodeRecord own, Shard before, Shard after) {

@@ -64,6 +64,25 @@ class RunsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"a2:1, false, 0, true", "a1:1, false, 0, false", "a2:1, true, 0, false", "a2:1, false, 1, false"})
+    void dataOfARemovedMemberIsRedundantOnlyAfterAWholeCopy(
+            String newAddress, boolean isRebuilding, int recoveryCount, boolean expected) {
+        ShardMap previous = ShardMap.newBuilder()
+                .addMembers(Member.newBuilder().setMemberId(1).setAddress("a1:1"))
+                .addShards(Shard.newBuilder().addMemberIds(1))
+                .build();
+        ShardMap.Builder next = ShardMap.newBuilder()
+                .addMembers(Member.newBuilder().setMemberId(2).setAddress(newAddress))
+                .addShards(Shard.newBuilder().addMemberIds(2).setRecoveryCount(recoveryCount));
+        if (isRebuilding) {
+            next.getShardsBuilder(0).setJoiningSites(1).addJoinsBuilder().setEpoch(3);
+        }
+
+        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, next.build())).isEqualTo(expected);
+        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, previous)).isFalse();
+    }
+
+    @ParameterizedTest
     @CsvSource({"2, true", "3, false"})
     void findsALossIfAMapMakesTheMemberAVoterWithoutItsCopy(long copiedJoinEpoch, boolean isLoss) {
         ShardMap voting = ShardMap.newBuilder()

@@ -3,11 +3,17 @@ package io.kopra.bench.measure;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.kopra.bench.report.Verification;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the results of a run's checks. Thread-safe. */
 public final class Findings {
@@ -20,6 +26,7 @@ public final class Findings {
     private final Map<String, Long> countsByFormat = new HashMap<>();
     private long unreadableGroupCount;
     private long violationCount;
+    private @Nullable Path overflowFile;
 
     public void countVerifiedGroup() {
         verifiedGroupCount.increment();
@@ -60,8 +67,19 @@ public final class Findings {
 
     @FormatMethod
     private void addProblem(String groupId, @FormatString String format, Object... arguments) {
+        String problem = groupId + ": " + format.formatted(arguments);
         if (countsByFormat.merge(format, 1L, Long::sum) <= MAX_EXAMPLES_PER_FORMAT) {
-            problems.add(groupId + ": " + format.formatted(arguments));
+            problems.add(problem);
+            return;
+        }
+        try {
+            if (overflowFile == null) {
+                overflowFile = Files.createTempFile("kopra-bench-problems", ".txt");
+                problems.add("further problems are in " + overflowFile);
+            }
+            Files.writeString(overflowFile, problem + "\n", StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

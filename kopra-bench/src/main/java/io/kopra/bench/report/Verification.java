@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param unreadableGroupCount groups whose final state could not be read
  * @param unknownOutcomeCount writes that may or may not have committed, and are checked only against bounds
- * @param problems the first few violations and read failures of each kind
+ * @param problems the first few violations and read failures of each kind, and the path of a file with the others
  */
 public record Verification(
         long verifiedGroupCount,

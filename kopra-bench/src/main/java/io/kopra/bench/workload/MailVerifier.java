@@ -25,14 +25,17 @@ final class MailVerifier {
     private final RunContext context;
     private final GroupLedger ledger;
     private final Findings findings;
-    private final long deliveryDeadlineNanos;
+    private final DeliveryWait deliveryWait;
 
     MailVerifier(RunContext context, GroupLedger ledger) {
         this.context = context;
         this.ledger = ledger;
         this.findings = context.traffic().getFindings();
-        this.deliveryDeadlineNanos =
-                System.nanoTime() + context.getDeliveryTimeout().toNanos();
+        this.deliveryWait = new DeliveryWait(
+                context.getDeliveryTimeout(),
+                () -> context.monitor().getSnapshot().statuses().stream()
+                        .anyMatch(status -> status.getOutboxGroupCount() > 0),
+                System::nanoTime);
     }
 
     void verifyMailbox(int group) {
@@ -41,14 +44,14 @@ final class MailVerifier {
                 && context.groups().createRandom(~context.options().seed, group).nextDouble() >= fraction) {
             return;
         }
-        while (!tryVerifyMailbox(group, System.nanoTime() - deliveryDeadlineNanos < 0)) {
+        while (!tryVerifyMailbox(group, deliveryWait.pollState())) {
             LockSupport.parkNanos(RETRY_DELAY_NANOS);
         }
         findings.countVerifiedGroup();
     }
 
-    /** Returns false if {@code canWait} and queued messages have yet to arrive. */
-    private boolean tryVerifyMailbox(int group, boolean canWait) {
+    /** Returns false if queued messages may still arrive. */
+    private boolean tryVerifyMailbox(int group, DeliveryWait.State waitState) {
         String groupId = context.groups().formatId(group);
         int site = context.traffic().getLeader(context.groups().getHome(group));
         AccountRecount recount = GroupSweeper.readAllRows(
@@ -63,7 +66,7 @@ final class MailVerifier {
                 .skip(ledger.getValue(group, BASE_SEQUENCE))
                 .collect(Collectors.partitioningBy(change -> change.getKind() == Change.Kind.MESSAGE_DELIVERED));
         int deliveryCount = changesByIsDelivery.getOrDefault(true, List.of()).size();
-        if (canWait && deliveryCount < ledger.getValue(group, DELIVERY_COUNT)) {
+        if (waitState == DeliveryWait.State.WAITING && deliveryCount < ledger.getValue(group, DELIVERY_COUNT)) {
             return false;
         }
 
@@ -73,7 +76,7 @@ final class MailVerifier {
                 groupId, "the final change count", recount.getChanges().size(), ledger.getValue(group, SEQUENCE));
         traffic.checkCount(
                 groupId,
-                "deliveries",
+                waitState == DeliveryWait.State.STILL_QUEUED ? "deliveries (others are still queued)" : "deliveries",
                 deliveryCount,
                 ledger.getValue(group, DELIVERY_COUNT),
                 ledger.getValue(group, UNKNOWN_DELIVERY_COUNT));

@@ -12,8 +12,10 @@ import io.kopra.testkit.simulation.cluster.NoticeExpander;
 import io.kopra.testkit.simulation.cluster.Transmission;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Repeats old group messages at the worst moment: when their receiver has just started a ballot or sent entries. A
@@ -63,12 +65,18 @@ final class MessageReplay implements LinkRule {
         long maxDelayNanos = 3 * fault.cluster.getSettings().latency().maxRoundTripNanos();
         for (KeptMessage kept : getKeptMessages(receiver, trigger)) {
             if (fault.random.drawChance(0.3)) {
-                Frame frame = expander.removeMessages(kept.frame, message -> !message.equals(kept.message)).toBuilder()
-                        .clearNodeMessages()
-                        .build();
+                Frame frame = extractMessage(expander, kept.frame, kept.message);
                 fault.scheduleAfter(fault.random.nextLong(maxDelayNanos), () -> receiver.deliverFrame(frame));
             }
         }
+    }
+
+    /** Keeps one copy. The answers to equal messages share a frame, so replaying all of them would multiply them each time. */
+    static Frame extractMessage(NoticeExpander expander, Frame frame, ReplicaMessage message) {
+        Set<ReplicaMessage> remainingMessages = new HashSet<>(Set.of(message));
+        return expander.removeMessages(frame, other -> !remainingMessages.remove(other)).toBuilder()
+                .clearNodeMessages()
+                .build();
     }
 
     private List<KeptMessage> getKeptMessages(Machine receiver, ReplicaMessage message) {

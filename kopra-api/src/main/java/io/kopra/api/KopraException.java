@@ -1,5 +1,6 @@
 package io.kopra.api;
 
+import com.google.common.base.Ascii;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.RequestError;
@@ -19,8 +20,12 @@ public class KopraException extends RuntimeException {
         this(createError(code, message));
     }
 
+    /** Truncates {@code message}, which may quote a request, and which a group may store. */
     public static RequestError createError(ErrorCode code, String message) {
-        return RequestError.newBuilder().setCode(code).setMessage(message).build();
+        return RequestError.newBuilder()
+                .setCode(code)
+                .setMessage(Ascii.truncate(message, Limits.MAX_ERROR_MESSAGE_CHARS, "..."))
+                .build();
     }
 
     /** Returns the {@code OVERLOADED} error of a node that cannot keep up, whichever group the request is for. */

@@ -28,6 +28,12 @@ public final class Limits {
     /** The return value of a procedure. */
     public static final int MAX_RESULT_BYTES = 1 << 20;
 
+    /** A longer error message is truncated. */
+    public static final int MAX_ERROR_MESSAGE_CHARS = 16 << 10;
+
+    /** Of a row of {@code RestoreChunk.transaction_rows}, which has a result or an error. */
+    public static final int MAX_TRANSACTION_RECORD_BYTES = MAX_RESULT_BYTES + (64 << 10);
+
     /** The queries of one read request. */
     public static final int MAX_QUERIES = 1_000;
 

@@ -33,7 +33,9 @@ public final class Positions {
      * @param backupPosition the highest known position of the backup, or 0
      */
     public static long chooseRestorePosition(long wallMillis, long backupPosition) {
-        return Math.max(TimeUnit.MILLISECONDS.toMicros(wallMillis), backupPosition + MIN_JUMP);
+        // Only a client's own min_position takes a group that high, and that must not block the restore of the others.
+        long nextPosition = backupPosition > MAX_MIN_POSITION - MIN_JUMP ? 0 : backupPosition + MIN_JUMP;
+        return Math.max(TimeUnit.MILLISECONDS.toMicros(wallMillis), nextPosition);
     }
 
     /**

@@ -157,6 +157,9 @@ public final class RequestValidator {
     public static void validateRestoreChunk(RestoreChunk chunk) {
         validateRows(chunk.getRowsList());
         checkLimit("Transaction row count", chunk.getTransactionRowsCount(), Limits.MAX_MUTATIONS);
+        for (Row row : chunk.getTransactionRowsList()) {
+            checkLimit("Transaction row size in bytes", row.getValue().size(), Limits.MAX_TRANSACTION_RECORD_BYTES);
+        }
         long receiverCount = 0;
         for (ExportedMessage exported : chunk.getMessagesList()) {
             QueueMessage message =

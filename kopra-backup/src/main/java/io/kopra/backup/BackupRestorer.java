@@ -3,6 +3,7 @@ package io.kopra.backup;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
+import io.kopra.api.KopraException;
 import io.kopra.api.Positions;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupManifest;
@@ -25,6 +26,7 @@ import io.kopra.backup.task.GroupClient;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -90,7 +92,10 @@ public record BackupRestorer(
         MessagesInFlight messages = new MessagesInFlight(backup, runner, progressPrinter);
         if (previous.getRestoreRunId() != restoreId) {
             if (policy == OtherGroups.CHECK) {
-                visitOtherGroups("Checking", groups -> checkOtherGroups(groups, messages, /* decidesTails= */ false));
+                boolean hasOtherGroups = checkOtherGroups(messages, /* decidesTails= */ false);
+                if (hasOtherGroups && isOtherCluster()) {
+                    checkOtherSenders(messages);
+                }
             }
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
             if (isOtherCluster()) {
@@ -99,7 +104,11 @@ public record BackupRestorer(
                         .build());
             }
         }
+        boolean wasRestoring = control.fetchCurrentMap().getBackup().getIsRestoring();
         startGeneration(settings);
+        if (policy == OtherGroups.CHECK) {
+            repeatCheck(restoreId, messages, wasRestoring);
+        }
         RestoreGroups sharedSettings = settings.build();
         restorePartitions(sharedSettings, messages::getReceiverMarks);
         long deletedCount = policy == OtherGroups.KEEP ? 0 : resetOtherGroups(sharedSettings, messages, policy);
@@ -110,7 +119,6 @@ public record BackupRestorer(
 
     private void startGeneration(RestoreGroups.Builder settings) {
         long restoreId = settings.getTemplate().getRestoreId();
-        control.fetchCurrentMap();
         ShardMap shardMap = control.submitChange(BackupChange.Kind.START_RESTORE, restoreId);
         long generation = shardMap.getBackup().getGeneration();
         progressPrinter.accept("No message is delivered until this restore finishes, or `kopra backup cancel` ends it");
@@ -125,6 +133,28 @@ public record BackupRestorer(
             shardMap.getSitesList().stream()
                     .filter(site -> !site.getIsWitnessOnly())
                     .forEach(site -> settings.addPlacementSites(site.getName()));
+        }
+    }
+
+    /**
+     * The deciding check: deliveries have stopped, and this attempt has changed no group. A failure lets them continue,
+     * unless an earlier attempt may have restored some groups.
+     */
+    private void repeatCheck(long restoreId, MessagesInFlight messages, boolean wasRestoring) {
+        try {
+            checkOtherGroups(messages, /* decidesTails= */ true);
+        } catch (BackupException | KopraException exception) {
+            if (wasRestoring) {
+                throw new BackupException(
+                        "RESTORE_UNFINISHED",
+                        "Some groups may be restored, and no message is delivered until a restore finishes or is"
+                                + " cancelled. " + exception.getMessage());
+            }
+            if (control.getShardMap().getBackup().getRestoreRunId() == restoreId) {
+                control.submitChange(BackupChange.Kind.CANCEL, restoreId);
+                progressPrinter.accept("No group was restored, and messages are delivered again");
+            }
+            throw exception;
         }
     }
 
@@ -148,9 +178,6 @@ public record BackupRestorer(
     private long resetOtherGroups(RestoreGroups settings, MessagesInFlight messages, OtherGroups policy) {
         LongAdder resetCount = new LongAdder();
         visitOtherGroups("Finishing", groups -> {
-            if (policy == OtherGroups.CHECK) {
-                checkOtherGroups(groups, messages, /* decidesTails= */ true);
-            }
             List<GroupRestore> resets = groups.stream()
                     .filter(group -> policy == OtherGroups.DELETE || messages.isAbsentReceiver(group.getGroupId()))
                     .map(group -> GroupRestore.newBuilder()
@@ -164,39 +191,78 @@ public record BackupRestorer(
         return resetCount.sum();
     }
 
-    /** {@code decidesTails} commits or discards a delivery that only a failed leader has accepted so far. */
-    private void checkOtherGroups(List<ListedGroup> groups, MessagesInFlight messages, boolean decidesTails) {
+    /**
+     * Returns whether there is a group that the restore keeps. {@code decidesTails} commits or discards a delivery that
+     * only a failed leader has accepted so far.
+     */
+    private boolean checkOtherGroups(MessagesInFlight messages, boolean decidesTails) {
         GroupClient groupClient = new GroupClient(client, control.getTimeout());
-        List<String> groupIds = groups.stream()
-                .map(ListedGroup::getGroupId)
-                .filter(groupId -> !messages.isAbsentReceiver(groupId))
-                .toList();
-        ConcurrentTasks.runForEach(groupIds, MAX_CONCURRENT_READS, groupId -> {
-            if (decidesTails) {
-                groupClient.appendEmptyEntry(groupId);
-            }
-            if (groupClient.usesQueues(groupId)) {
-                throw new BackupException(
-                        "OTHER_GROUPS",
-                        "Group " + groupId + " is not in the backup and has sent or received messages, whose other end"
-                                + " the restore may undo. Pass --other-groups delete to delete every group that is not in"
-                                + " the backup, or --other-groups keep to leave them as they are");
-            }
-        });
+        AtomicBoolean hasOtherGroups = new AtomicBoolean();
+        visitOtherGroups(
+                "Checking",
+                groups -> ConcurrentTasks.runForEach(groups, MAX_CONCURRENT_READS, group -> {
+                    String groupId = group.getGroupId();
+                    if (messages.isAbsentReceiver(groupId)) {
+                        return;
+                    }
+                    hasOtherGroups.set(true);
+                    if (decidesTails) {
+                        // A leader learns of the restore by the first commit at the latest, and may have evaluated a
+                        // delivery just before that. The second entry follows such a delivery.
+                        groupClient.appendEmptyEntry(groupId);
+                        groupClient.appendEmptyEntry(groupId);
+                    }
+                    if (groupClient.usesQueues(groupId)) {
+                        throw createOtherGroupsRefusal(groupId);
+                    }
+                }));
+        return hasOtherGroups.get();
+    }
+
+    /**
+     * Release 0.1.0 left no trace in a sender whose outbox is empty, so its receivers' marks are searched. A cut of the
+     * same cluster has every group of that release.
+     */
+    private void checkOtherSenders(MessagesInFlight messages) {
+        GroupClient groupClient = new GroupClient(client, control.getTimeout());
+        visitGroups(
+                "Checking senders",
+                groups -> ConcurrentTasks.runForEach(
+                        groups,
+                        MAX_CONCURRENT_READS,
+                        receiver -> groupClient.visitSenders(receiver.getGroupId(), senderId -> {
+                            if (!messages.isAbsentReceiver(senderId) && backup.findGroup(senderId) == null) {
+                                throw createOtherGroupsRefusal(senderId);
+                            }
+                        })));
+    }
+
+    private static BackupException createOtherGroupsRefusal(String groupId) {
+        return new BackupException(
+                "OTHER_GROUPS",
+                "Group " + groupId + " is not in the backup and has sent or received messages, whose other end"
+                        + " the restore may undo. Pass --other-groups delete to delete every group that is not in"
+                        + " the backup, or --other-groups keep to leave them as they are");
     }
 
     private void visitOtherGroups(String stepName, Consumer<List<ListedGroup>> visitor) {
+        visitGroups(
+                stepName,
+                groups -> visitor.accept(groups.stream()
+                        .filter(group -> backup.findGroup(group.getGroupId()) == null)
+                        .toList()));
+    }
+
+    private void visitGroups(String stepName, Consumer<List<ListedGroup>> visitor) {
+        PartitionLister lister = new PartitionLister(control);
         Partitions.visitPartitions(
                 stepName,
                 Partition.listPartitions(
                         control.getShardMap().getShardsCount(),
-                        new PartitionLister(control).chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance())),
+                        lister.chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance())),
                 runner,
                 progressPrinter,
-                partition -> visitor.accept(new PartitionLister(control)
-                        .listGroups(partition, ListGroupsRequest.getDefaultInstance()).stream()
-                                .filter(group -> backup.findGroup(group.getGroupId()) == null)
-                                .toList()));
+                partition -> visitor.accept(lister.listGroups(partition, ListGroupsRequest.getDefaultInstance())));
     }
 
     private List<GroupEntry> restoreGroups(RestoreGroups settings, List<GroupRestore> groups) {

@@ -1,5 +1,6 @@
 package io.kopra.backup.task;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.kopra.api.KopraException;
 import io.kopra.api.TransactionId;
@@ -17,6 +18,7 @@ import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** The requests of backups and restores, with one timeout and one bandwidth limit. Failures name their group. */
@@ -28,6 +30,22 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
     /** Returns whether the group has sent or received a message. */
     public boolean usesQueues(String groupId) {
         return parseChunk(readHead(groupId, 0)).getUsesQueues();
+    }
+
+    /** Passes on the id of each group from which {@code groupId} has applied a message. */
+    public void visitSenders(String groupId, Consumer<String> visitor) {
+        if (!usesQueues(groupId)) {
+            return;
+        }
+        ByteString pageToken = ByteString.EMPTY;
+        GroupChunk chunk;
+        do {
+            chunk = parseChunk(
+                    executeRead(groupId, createExport(ExportGroup.newBuilder().setPageToken(pageToken))));
+            chunk.getMarksList().forEach(mark -> visitor.accept(mark.getGroupId()));
+            pageToken = chunk.getNextPageToken();
+            // The marks are the first rows of an export.
+        } while (!pageToken.isEmpty() && chunk.getMarksCount() > 0);
     }
 
     /** Exports the group without its contents, in a current read. */

@@ -1,17 +1,25 @@
 package io.kopra.backup.task;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeliveryMark;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.GroupRestore;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
+import io.kopra.api.proto.Row;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.repository.StoredGroup;
@@ -56,10 +64,9 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
     /** Returns {@code template} with the contents of {@code chunk}, less the messages that {@code receiverMarks} cover. */
     public static RestoreChunk.Builder createRequest(
             RestoreChunk template, GroupChunk chunk, Map<String, ByteString> receiverMarks) {
-        RestoreChunk.Builder request = template.toBuilder()
-                .addAllRows(chunk.getRowsList())
-                .addAllTransactionRows(chunk.getTransactionRowsList())
-                .setIsDeleted(chunk.getIsDeleted());
+        RestoreChunk.Builder request =
+                template.toBuilder().addAllRows(chunk.getRowsList()).setIsDeleted(chunk.getIsDeleted());
+        chunk.getTransactionRowsList().forEach(row -> request.addTransactionRows(shortenRecord(row)));
         if (chunk.hasStoredState()) {
             request.setStoredState(chunk.getStoredState());
         }
@@ -80,7 +87,33 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                         .addAllReceiverGroupIds(receiverGroupIds);
             }
         }
-        return request.setUsesQueues(chunk.getUsesQueues());
+        // Release 0.2.0 did not set the flag for the groups of 0.1.0.
+        return request.setUsesQueues(chunk.getUsesQueues() || chunk.getMarksCount() > 0);
+    }
+
+    /**
+     * Earlier releases stored records of any size. Only an error message, or the contents of a client's own {@code
+     * RestoreChunk}, can exceed the limit, so the position and the error suffice. Those have the field numbers of a response.
+     */
+    private static Row shortenRecord(Row row) {
+        if (row.getValue().size() <= Limits.MAX_TRANSACTION_RECORD_BYTES) {
+            return row;
+        }
+        Response.Builder record = Response.newBuilder();
+        try {
+            UnknownFieldSet fields = UnknownFieldSet.parseFrom(row.getValue());
+            fields.getField(Response.POSITION_FIELD_NUMBER).getVarintList().forEach(record::setPosition);
+            for (ByteString encodedError :
+                    fields.getField(Response.ERROR_FIELD_NUMBER).getLengthDelimitedList()) {
+                RequestError error = RequestError.parseFrom(encodedError);
+                record.setError(KopraException.createError(ErrorCode.INVALID_REQUEST, error.getMessage()).toBuilder()
+                        .setCodeValue(error.getCodeValue()));
+            }
+        } catch (InvalidProtocolBufferException exception) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST, "transaction_rows is malformed: " + exception.getMessage());
+        }
+        return row.toBuilder().setValue(record.build().toByteString()).build();
     }
 
     private static boolean isUnapplied(ByteString sequence, @Nullable ByteString receiverMark) {

@@ -4,13 +4,16 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.kopra.api.KopraException;
 import io.kopra.api.RequestValidator;
 import io.kopra.api.Shards;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.CopyGroups;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PackRecord;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.backup.repository.PackWriter;
@@ -173,8 +176,12 @@ public final class TaskExecutor {
             for (int index = 0; index < stored.getBatchCount(); index++) {
                 GroupChunk chunk = stored.readBatch(index);
                 awaitBandwidth(chunk.getSerializedSize());
-                RequestValidator.validateRestoreChunk(
-                        GroupRestorer.createRequest(template, chunk, Map.of()).build());
+                RequestValidator.validateRequest(Request.newBuilder()
+                        .setGroupId(entry.getGroupId())
+                        .setCommit(CommitRequest.newBuilder()
+                                .setTransactionId(TransactionId.generateId(0).bytes())
+                                .setRestoreChunk(GroupRestorer.createRequest(template, chunk, Map.of())))
+                        .build());
                 rowCount += chunk.getRowsCount();
             }
         } catch (KopraException exception) {

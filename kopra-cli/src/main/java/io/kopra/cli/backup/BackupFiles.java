@@ -2,8 +2,10 @@ package io.kopra.cli.backup;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PartitionIndex;
@@ -14,7 +16,9 @@ import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ZipStore;
 import io.kopra.core.proto.BackupChunk;
+import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.transaction.GroupExport;
+import io.kopra.core.transaction.OutboxKeys;
 import io.kopra.core.transaction.RowSpace;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,9 +27,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -38,6 +46,7 @@ public final class BackupFiles {
     private final PackWriter packs;
     private final List<String> siteNames = new ArrayList<>();
     private final Map<String, GroupEntry.Builder> entries = new HashMap<>();
+    private final Map<String, Set<ByteString>> deliveryKeysBySender = new HashMap<>();
 
     private BackupFiles(Repository target) {
         this.target = target;
@@ -67,27 +76,72 @@ public final class BackupFiles {
     private void convertFile(Path file, Predicate<String> isNeeded, Consumer<String> progressPrinter)
             throws IOException {
         long sizeBytes = Files.size(file);
-        ProgressBar progress = new ProgressBar(progressPrinter, "Converting", 2 * sizeBytes, "bytes read");
+        ProgressBar progress = new ProgressBar(progressPrinter, "Converting", 3 * sizeBytes, "bytes read");
         BackupIndex index;
         try (BackupReader reader = new BackupReader(file.toString(), Files.newInputStream(file))) {
             index = BackupIndex.verifyBackup(reader, progress::setCompleted);
         }
-        try (BackupReader reader = new BackupReader(file.toString(), Files.newInputStream(file))) {
-            index.visitChunks(
-                    reader,
-                    chunk -> {
-                        if (isNeeded.test(chunk.getGroupId())) {
-                            GroupEntry.Builder entry =
-                                    entries.computeIfAbsent(chunk.getGroupId(), GroupEntry.newBuilder()::setGroupId);
-                            packs.writeChunk(
-                                    entry.setClientPosition(chunk.getPosition()), convertChunk(chunk, siteNames));
-                        }
-                    },
-                    offset -> progress.setCompleted(sizeBytes + offset));
+        // A group's deliveries follow its messages, so they need a pass of their own.
+        List<Consumer<BackupChunk>> passes = List.of(this::collectDeliveries, this::writeChunks);
+        for (int pass = 0; pass < passes.size(); pass++) {
+            Consumer<BackupChunk> visitor = passes.get(pass);
+            long completedBytes = (pass + 1) * sizeBytes;
+            try (BackupReader reader = new BackupReader(file.toString(), Files.newInputStream(file))) {
+                index.visitChunks(
+                        reader,
+                        chunk -> {
+                            if (isNeeded.test(chunk.getGroupId())) {
+                                visitor.accept(chunk);
+                            }
+                        },
+                        offset -> progress.setCompleted(completedBytes + offset));
+            }
         }
         packs.flushPack();
         writeIndexes(index, sizeBytes);
         progress.finishStep();
+    }
+
+    private void collectDeliveries(BackupChunk chunk) {
+        entries.computeIfAbsent(chunk.getGroupId(), GroupEntry.newBuilder()::setGroupId)
+                .setClientPosition(chunk.getPosition());
+        for (Row row : chunk.getInternalRowsList()) {
+            if (RowSpace.OUTBOX_DELIVERIES.containsKey(row.getKey())) {
+                deliveryKeysBySender
+                        .computeIfAbsent(chunk.getGroupId(), _ -> new HashSet<>())
+                        .add(RowSpace.decodeKey(row.getKey()));
+            }
+        }
+    }
+
+    private void writeChunks(BackupChunk source) {
+        Set<ByteString> deliveryKeys = deliveryKeysBySender.getOrDefault(source.getGroupId(), Set.of());
+        // A receiver in the file may have been copied before it acknowledged the message, so its mark decides.
+        GroupChunk chunk = convertChunk(
+                source,
+                siteNames,
+                (receiverId, sequence) -> entries.containsKey(receiverId)
+                        || deliveryKeys.contains(OutboxKeys.encodeDeliveryKey(receiverId, sequence)));
+        GroupEntry.Builder entry = Objects.requireNonNull(entries.get(source.getGroupId()));
+        splitChunk(chunk).forEach(part -> packs.writeChunk(entry, part));
+    }
+
+    /** A chunk of format 1 may have any number of receivers. Each part fits in one commit. */
+    private static List<GroupChunk> splitChunk(GroupChunk chunk) {
+        List<GroupChunk> parts = new ArrayList<>();
+        GroupChunk.Builder part = chunk.toBuilder().clearMessages();
+        int receiverCount = 0;
+        for (ExportedMessage message : chunk.getMessagesList()) {
+            if (receiverCount >= Limits.MAX_MESSAGES) {
+                parts.add(part.build());
+                part.clearMessages().clearRows().clearTransactionRows().clearMarks();
+                receiverCount = 0;
+            }
+            part.addMessages(message);
+            receiverCount += Math.max(1, message.getUndelivered().getReceiverGroupIdsCount());
+        }
+        parts.add(part.build());
+        return parts;
     }
 
     private void writeIndexes(BackupIndex source, long fileBytes) {
@@ -120,7 +174,8 @@ public final class BackupFiles {
     }
 
     /** Adds the sites of the chunk's placement to {@code siteNames}, whose indexes the result uses. */
-    static GroupChunk convertChunk(BackupChunk source, List<String> siteNames) {
+    static GroupChunk convertChunk(
+            BackupChunk source, List<String> siteNames, BiPredicate<String, MessageSequence> isUndelivered) {
         GroupChunk.Builder chunk =
                 GroupChunk.newBuilder().setIsDeleted(source.getIsDeleted()).addAllRows(source.getUserRowsList());
         for (String siteName : source.getPlacement().getFullSitesList()) {
@@ -139,7 +194,9 @@ public final class BackupFiles {
             } else if (RowSpace.TRANSACTION_IDS.containsKey(key)) {
                 chunk.addTransactionRows(row);
             } else if (RowSpace.OUTBOX_MESSAGES.containsKey(key)) {
-                chunk.addMessages(GroupExport.exportOutboxMessage(row, _ -> true))
+                MessageSequence sequence = OutboxKeys.decodeSequence(key);
+                chunk.addMessages(GroupExport.exportOutboxMessage(
+                                row, receiverId -> isUndelivered.test(receiverId, sequence)))
                         .setHasOutboxMessages(true);
             } else if (RowSpace.DEAD_LETTERS.containsKey(key)) {
                 chunk.addMessages(GroupExport.exportDeadLetter(row));

@@ -147,7 +147,7 @@ public final class BackupCommand {
 
         @Override
         public CommandResult runCommand(Terminal terminal) throws IOException {
-            try (Repository repository = options.openRepository(_ -> false, terminal)) {
+            try (Repository repository = options.openRepository(_ -> true, terminal)) {
                 return verifyBackup(repository.openBackup(backupId), options, terminal);
             }
         }

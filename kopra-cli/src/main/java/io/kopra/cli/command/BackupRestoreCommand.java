@@ -2,26 +2,29 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.gson.JsonObject;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
+import io.kopra.backup.RestoreRunIds;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Repository;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.ExitStatus;
+import io.kopra.cli.framework.Json;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,7 +62,10 @@ final class BackupRestoreCommand implements KopraCommand {
                     + " them, but refuses to restore if one has sent or received messages.")
     BackupRestorer.OtherGroups otherGroups = BackupRestorer.OtherGroups.CHECK;
 
-    @Option(names = "--resume", paramLabel = "RUN", description = "Continue the run that printed this id.")
+    @Option(
+            names = "--resume",
+            paramLabel = "RUN",
+            description = "Continue the run that printed this id, with its backup.")
     @Nullable
     String resumedRunId;
 
@@ -72,26 +78,41 @@ final class BackupRestoreCommand implements KopraCommand {
                 resumedRunId == null || resumedRunId.matches("[0-9a-fA-F]{16}"),
                 "--resume must be 16 hexadecimal digits, but is '%s'",
                 resumedRunId);
-        long runId = resumedRunId == null
-                ? UUID.randomUUID().getLeastSignificantBits()
-                : HexFormat.fromHexDigitsToLong(resumedRunId);
         try (KopraClient client = new KopraClient(options.connection.loadConfig());
                 AdminClient admin = options.connection.openAdminClient();
                 Repository repository = options.openRepository(id -> restoresAll || id.equals(groupId), terminal)) {
-            Backup backup = repository.openBackup(backupId);
+            Backup backup;
+            long runId;
+            if (resumedRunId == null) {
+                backup = repository.openBackup(backupId);
+                runId = RestoreRunIds.generateRunId(backup);
+            } else {
+                runId = HexFormat.fromHexDigitsToLong(resumedRunId);
+                backup = RestoreRunIds.openRunBackup(repository, runId, backupId);
+            }
             ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
             TaskRunner runner = restoresAll
                     ? options.createClusterRunner(
                             repository, client, control, DEFAULT_NODE_MEGABYTES_PER_SECOND, terminal)
                     : options.createLocalRunner(repository, () -> client);
             BackupRestorer restorer = new BackupRestorer(control, client, backup, runner, terminal::printProgress);
-            terminal.printProgress("If this run stops, continue it with --resume %016x".formatted(runId));
+            terminal.printProgress("Restoring %s. If this run stops, continue it with --resume %016x"
+                    .formatted(describeBackup(backup), runId));
             if (groupId == null) {
-                return describeResult(restorer.restoreCluster(runId, otherGroups));
+                BackupRestorer.ClusterResult result = restorer.restoreCluster(runId, otherGroups);
+                return createResult(
+                        backup,
+                        runId,
+                        result,
+                        "Restored %,d groups, emptied %,d others, and queued %,d undelivered messages again"
+                                .formatted(
+                                        result.groupCount(), result.deletedGroupCount(), result.resentMessageCount()));
             }
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
             long position = restorer.restoreGroup(runId, groupId, target);
-            return CommandResult.createSuccess(
+            return createResult(
+                    backup,
+                    runId,
                     Map.of("group_id", target, "position", position),
                     "Restored %s at position %d".formatted(Text.escapeText(target), position));
         } catch (KopraException exception) {
@@ -103,10 +124,24 @@ final class BackupRestoreCommand implements KopraCommand {
         }
     }
 
-    private static CommandResult describeResult(BackupRestorer.ClusterResult result) {
+    private CommandResult createResult(Backup backup, long runId, Object details, String text) {
+        JsonObject json = Json.convertToObject(details);
+        json.addProperty("backup_id", backup.getManifest().getBackupId());
+        json.addProperty("created_at", formatCreationTime(backup));
+        json.addProperty("run_id", HexFormat.of().toHexDigits(runId));
+        json.addProperty("is_resumed", resumedRunId != null);
         return CommandResult.createSuccess(
-                result,
-                "Restored %,d groups, emptied %,d others, and queued %,d undelivered messages again"
-                        .formatted(result.groupCount(), result.deletedGroupCount(), result.resentMessageCount()));
+                json,
+                "%s. The %srun used %s"
+                        .formatted(text, resumedRunId == null ? "" : "resumed ", describeBackup(backup)));
+    }
+
+    private static String describeBackup(Backup backup) {
+        return "backup %s, from %s"
+                .formatted(Text.escapeText(backup.getManifest().getBackupId()), formatCreationTime(backup));
+    }
+
+    private static String formatCreationTime(Backup backup) {
+        return Instant.ofEpochMilli(backup.getManifest().getCreatedMillis()).toString();
     }
 }

@@ -6,8 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.kopra.api.Mutations;
+import io.kopra.api.proto.BackupTask;
+import io.kopra.backup.BackupVerifier;
+import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.StoredGroup;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.core.proto.BackupChunk;
 import io.kopra.core.proto.BackupFooter;
@@ -28,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +71,49 @@ class BackupFormatTest {
         try (Repository repository = BackupFiles.openFile(file, _ -> false, _ -> {})) {
             assertThat(repository.openBackup(null).getManifest().getTotalBytes())
                     .isEqualTo(Files.size(file));
+        }
+    }
+
+    @Test
+    void splitsBroadcastsAndOmitsTheAcknowledgedReceiversThatTheFileLacks() throws IOException {
+        List<String> receiverIds =
+                IntStream.range(0, 3_001).mapToObj(index -> "member" + index).toList();
+        OutboxMessage.Builder message = OutboxMessage.newBuilder();
+        message.getMessageBuilder()
+                .addAllReceiverGroupIds(receiverIds)
+                .getProcedureCallBuilder()
+                .setName("invite");
+        BackupChunk.Builder messages = BackupChunk.newBuilder().setGroupId("calendar");
+        BackupChunk.Builder deliveries = messages.clone().setChunkIndex(1).setIsLast(true);
+        for (int position = 1; position <= 9; position++) {
+            MessageSequence sequence =
+                    MessageSequence.newBuilder().setPosition(position).build();
+            messages.addInternalRows(RowSpace.OUTBOX_MESSAGES
+                    .createPut(
+                            OutboxKeys.encodeSequence(sequence), message.build().toByteString())
+                    .getPut());
+            for (String receiverId : receiverIds.subList(1, receiverIds.size())) {
+                deliveries.addInternalRows(RowSpace.OUTBOX_DELIVERIES
+                        .createPut(OutboxKeys.encodeDeliveryKey(receiverId, sequence), ByteString.EMPTY)
+                        .getPut());
+            }
+        }
+        Path file = writeFile(List.of(messages.build(), deliveries.build()));
+
+        try (Repository repository = BackupFiles.openFile(file, _ -> true, _ -> {})) {
+            Backup backup = repository.openBackup(null);
+            TaskRunner runner = TaskRunner.createLocalRunner(BackupTask.getDefaultInstance(), () -> repository, () -> {
+                throw new AssertionError("Verification needs no cluster");
+            });
+            BackupVerifier.verifyBackup(backup, runner, _ -> {});
+
+            StoredGroup stored = new StoredGroup(repository, backup.findGroup("calendar"));
+            assertThat(IntStream.range(0, stored.getBatchCount())
+                            .mapToObj(stored::readBatch)
+                            .flatMap(chunk -> chunk.getMessagesList().stream())
+                            .map(exported -> exported.getUndelivered().getReceiverGroupIdsCount()))
+                    .hasSize(9)
+                    .containsOnly(3_000);
         }
     }
 
@@ -117,7 +165,9 @@ class BackupFormatTest {
             try {
                 BackupIndex index = BackupIndex.verifyBackup(openReader(file), _ -> {});
                 index.visitChunks(
-                        openReader(file), chunk -> BackupFiles.convertChunk(chunk, new ArrayList<>()), _ -> {});
+                        openReader(file),
+                        chunk -> BackupFiles.convertChunk(chunk, new ArrayList<>(), (_, _) -> true),
+                        _ -> {});
                 acceptedCount++;
             } catch (CommandException exception) {
                 assertThat(exception.getError().code()).isEqualTo("INVALID_BACKUP");
@@ -166,7 +216,10 @@ class BackupFormatTest {
                 .setFooter(BackupFooter.getDefaultInstance())
                 .build()
                 .toByteArray());
-        ByteBuffer file = ByteBuffer.allocate(1_000).putLong(BackupFormat.MAGIC).putInt(BackupFormat.VERSION);
+        ByteBuffer file = ByteBuffer.allocate(1_000
+                        + records.stream().mapToInt(record -> record.length).sum())
+                .putLong(BackupFormat.MAGIC)
+                .putInt(BackupFormat.VERSION);
         int checksum = 0;
         for (byte[] record : records) {
             checksum = BackupFormat.computeChecksum(checksum, record);

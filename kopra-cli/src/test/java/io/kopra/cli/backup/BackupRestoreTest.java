@@ -9,9 +9,14 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.Positions;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
+import io.kopra.api.proto.BackupChange;
+import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
@@ -20,9 +25,18 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.SetPlacement;
 import io.kopra.api.proto.Writes;
+import io.kopra.backup.BackupRestorer;
+import io.kopra.backup.ClusterControl;
+import io.kopra.backup.TaskRunner;
+import io.kopra.backup.repository.Repository;
+import io.kopra.backup.storage.BackupException;
+import io.kopra.cli.admin.ShardMapReader;
+import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.core.model.StoredMessages;
@@ -31,6 +45,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -147,12 +162,144 @@ class BackupRestoreTest {
     void resumedRunSkipsWhatItHasRestored() {
         commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
         cluster.runBackupCommand(0, "create", file);
-        String[] restore = {"restore", file, "--all", "--resume", "0123456789abcdef"};
-        cluster.runBackupCommand(0, restore);
+        String runId = cluster.runBackupCommand(0, "restore", file, "--all")
+                .get("run_id")
+                .getAsString();
         long position = commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
-        cluster.runBackupCommand(0, restore);
+        cluster.runBackupCommand(0, "restore", file, "--all", "--resume", runId);
         assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
                 .isEqualTo(position);
+    }
+
+    @Test
+    void resumedRunUsesItsOwnBackup() {
+        String repository = "--repository=" + directory.resolve("repository");
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        JsonObject first = cluster.runBackupCommand(0, "create", repository);
+        String resume = "--resume="
+                + cluster.runBackupCommand(0, "restore", repository, "--group=mailbox")
+                        .get("run_id")
+                        .getAsString();
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
+        String secondId = cluster.runBackupCommand(0, "create", repository)
+                .get("backup_id")
+                .getAsString();
+        long position = commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 3));
+
+        JsonObject resumed = cluster.runBackupCommand(0, "restore", repository, "--group=mailbox", resume);
+        JsonObject refused =
+                cluster.runBackupCommand(1, "restore", repository, "--group=mailbox", resume, "--backup", secondId);
+
+        assertThat(resumed.get("backup_id")).isEqualTo(first.get("backup_id"));
+        assertThat(resumed.get("created_at")).isEqualTo(first.get("created_at"));
+        assertThat(resumed.get("is_resumed").getAsBoolean()).isTrue();
+        assertThat(refused.toString()).contains("did not restore backup " + secondId);
+        assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
+                .isEqualTo(position);
+    }
+
+    /** An earlier restore that is unfinished may have restored some groups, so deliveries must stay stopped. */
+    @ParameterizedTest
+    @CsvSource({"false, OTHER_GROUPS", "true, RESTORE_UNFINISHED"})
+    void refusalForAMessageDuringVerificationChangesNoGroup(boolean hasEarlierRestore, String expectedCode)
+            throws Exception {
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "create", file);
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
+        List<Row> expectedRows = readRows("mailbox");
+        try (AdminClient admin = cluster.openAdminClient();
+                Repository repository = BackupFiles.openFile(Path.of(file), _ -> true, _ -> {})) {
+            ClusterControl control = new ClusterControl(admin, ShardMapReader.fetchShardMap(admin, TIMEOUT), TIMEOUT);
+            BackupTask template = BackupTask.newBuilder()
+                    .setRequestTimeoutMillis((int) TIMEOUT.toMillis())
+                    .build();
+            AtomicBoolean hasSent = new AtomicBoolean();
+            Consumer<String> progressPrinter = line -> {
+                if (line.startsWith("Verifying") && !hasSent.getAndSet(true)) {
+                    sendIncrement(client, "later-sender", "later-receiver");
+                    if (hasEarlierRestore) {
+                        control.submitChange(BackupChange.Kind.START_RESTORE, 1);
+                    }
+                }
+            };
+            BackupRestorer restorer = new BackupRestorer(
+                    control,
+                    client,
+                    repository.openBackup(null),
+                    TaskRunner.createLocalRunner(template, () -> repository, () -> client),
+                    progressPrinter);
+
+            assertThatThrownBy(() -> restorer.restoreCluster(1, BackupRestorer.OtherGroups.CHECK))
+                    .isInstanceOfSatisfying(
+                            BackupException.class,
+                            exception -> assertThat(exception.getCode()).isEqualTo(expectedCode));
+
+            assertThat(readRows("mailbox")).isEqualTo(expectedRows);
+            assertThat(control.fetchCurrentMap().getBackup().getIsRestoring()).isEqualTo(hasEarlierRestore);
+        }
+    }
+
+    @Test
+    void decidesTheTailOfEachKeptGroupWithTwoEntries() {
+        cluster.runBackupCommand(0, "create", file);
+        long position = commitTransaction("kept", transaction -> transaction.putLong(KEY, 1));
+
+        cluster.runBackupCommand(0, "restore", file, "--all");
+
+        assertThat(client.getValue("kept", KEY, ReadMode.CURRENT, TIMEOUT).position())
+                .isEqualTo(position + 2);
+    }
+
+    @Test
+    void refusesIfOnlyAReceiverShowsThatAnotherGroupHasSent() throws Exception {
+        commitTransaction("receiver", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "create", file);
+        try (TestCluster newCluster = new TestCluster(directory, "new");
+                AdminClient admin = newCluster.openAdminClient()) {
+            KopraClient newClient = newCluster.getClient();
+            sendIncrement(newClient, "sender", "receiver");
+            waitUntil(() -> isOutboxEmpty(newClient, "sender"));
+            // Clears the sender's uses_queues, which a sender of release 0.1.0 lacks.
+            ClusterControl control = new ClusterControl(admin, ShardMapReader.fetchShardMap(admin, TIMEOUT), TIMEOUT);
+            long generation = control.submitChange(BackupChange.Kind.START_RESTORE, 1)
+                    .getBackup()
+                    .getGeneration();
+            commitChunk(newClient, "sender", RestoreChunk.newBuilder().setGeneration(generation));
+            control.submitChange(BackupChange.Kind.FINISH_RESTORE, 1);
+
+            assertThat(newCluster.runBackupCommand(1, "restore", file, "--all").toString())
+                    .contains("OTHER_GROUPS", "Group sender");
+        }
+    }
+
+    @Test
+    void restoresWhateverAClientHasStored() throws IOException {
+        CommitRequest placement = CommitRequest.newBuilder()
+                .setTransactionId(TransactionId.fromName("placement").bytes())
+                .setSetPlacement(SetPlacement.newBuilder().setHomeSite("x".repeat(100_000)))
+                .build();
+        assertThatThrownBy(client.executeCommit("tenant", placement, TIMEOUT)::requireCommitted)
+                .isInstanceOfSatisfying(
+                        KopraException.class,
+                        exception -> assertThat(
+                                        exception.getError().getMessage().length())
+                                .isLessThanOrEqualTo(Limits.MAX_ERROR_MESSAGE_CHARS));
+        commitChunk(client, "tenant", RestoreChunk.newBuilder().setMinPosition(Positions.MAX_MIN_POSITION));
+        cluster.runBackupCommand(0, "create", file);
+
+        try (TestCluster newCluster = new TestCluster(directory, "new")) {
+            newCluster.runBackupCommand(0, "restore", file, "--all");
+        }
+    }
+
+    private static void commitChunk(KopraClient client, String groupId, RestoreChunk.Builder chunk) {
+        client.executeCommit(
+                        groupId,
+                        CommitRequest.newBuilder()
+                                .setRestoreChunk(chunk.setIsLast(true))
+                                .build(),
+                        TIMEOUT)
+                .requireCommitted();
     }
 
     @Test
@@ -277,13 +424,15 @@ class BackupRestoreTest {
 
         try (TestCluster newCluster = new TestCluster(directory, "new")) {
             KopraClient newClient = newCluster.getClient();
-            String[] restore = {"restore", file, "--all", "--resume", "0123456789abcdef"};
-            assertThat(newCluster
-                            .runBackupCommand(0, restore)
-                            .get("resent_message_count")
-                            .getAsLong())
-                    .isEqualTo(1);
-            newCluster.runBackupCommand(0, restore);
+            JsonObject result = newCluster.runBackupCommand(0, "restore", file, "--all");
+            assertThat(result.get("resent_message_count").getAsLong()).isEqualTo(1);
+            newCluster.runBackupCommand(
+                    0,
+                    "restore",
+                    file,
+                    "--all",
+                    "--resume",
+                    result.get("run_id").getAsString());
             // The sender's new positions are below those that the old high-water marks cover.
             sendIncrement(newClient, "sender", "fast", "slow", "deleted");
             newClient.executeCommit("named", namedCommit, TIMEOUT).requireCommitted();

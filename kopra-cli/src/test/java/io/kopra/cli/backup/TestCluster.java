@@ -37,6 +37,7 @@ final class TestCluster implements AutoCloseable {
     private final NodeServer server;
     private final Path configFile;
     private final Path unprivilegedConfigFile;
+    private final ClientConfig config;
     private final KopraClient client;
 
     TestCluster(Path directory, String clusterId) throws IOException {
@@ -61,7 +62,7 @@ final class TestCluster implements AutoCloseable {
                         defaults.deduplicationWindow(),
                         defaults.scrubInterval()));
         server = NodeServer.start(nodeConfig.build());
-        ClientConfig config = new ClientConfig(
+        config = new ClientConfig(
                 "a", Map.of("a", List.of(address)), authority.issueAdminCertificate("admin", VALIDITY), Map.of());
         unprivilegedConfigFile = directory.resolve(clusterId + "-client.yaml");
         new ClientConfig("a", config.seeds(), authority.issueClientCertificate("client", "", VALIDITY), Map.of())
@@ -76,6 +77,10 @@ final class TestCluster implements AutoCloseable {
             admin.initializeNode(address, shardMap, TIMEOUT).join();
         }
         client = new KopraClient(config);
+    }
+
+    AdminClient openAdminClient() {
+        return new AdminClient(config);
     }
 
     KopraClient getClient() {

@@ -69,16 +69,31 @@ public final class GroupExport {
                     .build();
         }
         GroupState state = cut.getState();
+        rows = new CutRows(cut, currentRows);
+        boolean isCreatedAfterCut = fields.hasCutPosition() && fields.getCutPosition() == 0;
         head = fields.setStoredState(state.toByteString())
                 .setIsDeleted(state.getIsDeleted())
                 .setHomeSite(state.getPlacement().getHomeSite())
                 .setFullSites(state.getPlacement().getFullSites())
                 .setHasOutboxMessages(state.getOutboxMessageCount() > 0)
-                .setUsesQueues(state.getUsesQueues() || state.getOutboxMessageCount() > 0)
+                .setUsesQueues(state.getUsesQueues()
+                        || state.getOutboxMessageCount() + state.getDeadLetterCount() > 0
+                        || (!isCreatedAfterCut && hasMarks(rows)))
                 .build();
-        rows = new CutRows(cut, currentRows);
-        boolean isCreatedAfterCut = head.hasCutPosition() && head.getCutPosition() == 0;
         spaces = isCreatedAfterCut ? List.of() : listExportedSpaces(state);
+    }
+
+    /** Release 0.1.0 did not set {@code uses_queues}. */
+    private static boolean hasMarks(CutRows rows) {
+        KeyRange range = RowSpace.HIGH_WATER_MARKS.encodeRange(KeyRanges.ALL_KEYS);
+        for (ByteString startKey = range.getStart(); !startKey.equals(range.getEnd()); ) {
+            CutRows.Slice marks = rows.readSlice(KeyRanges.createRange(startKey, range.getEnd()));
+            if (!marks.rows().isEmpty()) {
+                return true;
+            }
+            startKey = marks.endKey();
+        }
+        return false;
     }
 
     /**

@@ -34,6 +34,9 @@ final class RestoredTransactions {
     private static final RequestError NOT_IN_BACKUP = KopraException.createError(
             ErrorCode.TRANSACTION_ID_TOO_OLD, "The group was restored from a backup without generated transaction ids");
 
+    private static final RequestError UNKNOWN_REFUSAL =
+            KopraException.createError(ErrorCode.INVALID_REQUEST, "The restored record has an undefined error code");
+
     /** The lowest creation time that the bytes of a named id would have. */
     private static final long NAMED_ID_MILLIS = 0xFFL << 40;
 
@@ -92,6 +95,10 @@ final class RestoredTransactions {
                 continue;
             }
             TransactionRecord record = parseInput(TransactionRecord.parser(), row.getValue(), "transaction_rows");
+            if (record.getError().getCode() == ErrorCode.UNRECOGNIZED) {
+                // Only a client's own chunk has such a code. Refusing it would block the restore of a later backup.
+                record = createRefusal(UNKNOWN_REFUSAL, record.getPosition());
+            }
             // The copied group's own restored records follow in key order, and overwrite these.
             if (RowSpace.TRANSACTION_IDS.containsKey(row.getKey())) {
                 record = applyUndoPolicy(id, record, backupState);

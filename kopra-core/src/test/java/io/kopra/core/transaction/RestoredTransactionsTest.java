@@ -15,8 +15,10 @@ import io.kopra.api.KopraException;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
@@ -202,6 +204,32 @@ class RestoredTransactionsTest {
         group.restoreBackup(group.createBackup().clearStoredState().clearTransactionRows());
 
         assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+    }
+
+    @Test
+    void replacesAnUndefinedErrorCode() {
+        TransactionRecord record = TransactionRecord.newBuilder()
+                .setError(RequestError.newBuilder().setCodeValue(99))
+                .build();
+        group.restoreBackup(group.createBackup()
+                .addTransactionRows(RowSpace.TRANSACTION_IDS
+                        .createPut(TransactionId.fromName("order").bytes(), record.toByteString())
+                        .getPut()));
+
+        assertThat(submitForCode(group, createNamedCall("order", createPut("key", "1"))))
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void exportsAReceiverOfAnEarlierReleaseAsUsingQueues() {
+        EntryBuilder entry = new EntryBuilder(group.createContext());
+        entry.addMutation(RowSpace.HIGH_WATER_MARKS.createPut(
+                ByteString.copyFromUtf8("sender"), OutboxKeys.encodeSequence(OutboxKeys.NO_SEQUENCE)));
+        group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
+
+        assertThat(GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group)
+                        .getUsesQueues())
+                .isTrue();
     }
 
     @Test

@@ -1,0 +1,56 @@
+package io.kopra.backup.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
+import io.kopra.api.RequestValidator;
+import io.kopra.api.proto.DeliveryMark;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.Row;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class GroupRestorerTest {
+    private static final RestoreChunk TEMPLATE =
+            RestoreChunk.newBuilder().setGeneration(1).build();
+
+    @Test
+    void shortensAnOversizedRecordOfAnEarlierRelease() throws InvalidProtocolBufferException {
+        Response record = Response.newBuilder()
+                .setPosition(7)
+                .setError(RequestError.newBuilder()
+                        .setCode(ErrorCode.CONDITION_FAILED)
+                        .setMessage("x".repeat(Limits.MAX_TRANSACTION_RECORD_BYTES)))
+                .build();
+        Row row = Mutations.createRow(ByteString.EMPTY, record.toByteString());
+        assertThatThrownBy(() -> RequestValidator.validateRestoreChunk(
+                        TEMPLATE.toBuilder().addTransactionRows(row).build()))
+                .hasMessageContaining("Transaction row size");
+
+        RestoreChunk request = createRequest(GroupChunk.newBuilder().addTransactionRows(row));
+
+        RequestValidator.validateRestoreChunk(request);
+        Response shortened = Response.parseFrom(request.getTransactionRows(0).getValue());
+        assertThat(shortened.getPosition()).isEqualTo(7);
+        assertThat(shortened.getError().getCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
+    }
+
+    @Test
+    void restoresAGroupWithMarksAsUsingQueues() {
+        assertThat(createRequest(GroupChunk.newBuilder().addMarks(DeliveryMark.getDefaultInstance()))
+                        .getUsesQueues())
+                .isTrue();
+    }
+
+    private static RestoreChunk createRequest(GroupChunk.Builder chunk) {
+        return GroupRestorer.createRequest(TEMPLATE, chunk.build(), Map.of()).build();
+    }
+}

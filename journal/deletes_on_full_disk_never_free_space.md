@@ -16,10 +16,13 @@ that one was retried for good, without cleaning, ahead of all later deletes.
 
 **What failed.**
 - Going on with the active memtable after a checkpoint found no space. A passing shortage then grew a memtable that could never be written. Only a replay does that now, since it cannot wait.
+- Stopping that replay at one full memtable. An early freeze had left the other nearly empty, so a node that 0.2.0 restarted on a disk with no space at all did not start. A run on real processes showed it.
 - Small checkpoints without eager folds. Tombstones collected in a group's deltas, and one later fold of 512 took the space for cleaning.
 - A first test with 1 KiB pages and 64 KiB files. Moving a file's leaves rewrote 5% as many inner pages, as much as its garbage, so cleaning gained nothing. That limit is real; see below.
 
 **Rejected.** Writing a part of a memtable. The store would no longer hold an exact prefix of the batches, on which the shard logs and recovery rely.
+
+**Checked on real processes.** Nodes that 0.2.0 had left stuck, with both reserves, started and resumed writes. Row deletes alone, without a group deletion, also end the refusal.
 
 **Still open: `one_batch_of_deletes_exceeds_free_space`.** A batch is applied atomically. If its deletes touch more leaves than the free space and the garbage can hold, its checkpoint still never fits, and only a larger disk
 helps. That takes about 120,000 leaves with the default reserve, which is more than one transaction has, and 15,000 with a reserve of 128 MiB. By reasoning, the same holds if deletes are spread so evenly over a store of more

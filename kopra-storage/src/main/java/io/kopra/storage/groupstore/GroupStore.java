@@ -127,14 +127,9 @@ public final class GroupStore implements OrderedStore, Closeable {
 
     private void applyWrites(List<StoreWrite> writes, StoreProgress progress, boolean mayRewritePages)
             throws IOException {
-        if (isMemtableFull()) {
+        if (isMemtableFull() || (mayRewritePages && hasExhaustedSpaceBudget())) {
             isWriteStalled = generations.getCurrent().frozen() != null;
             runExclusively(this::replaceFullMemtable);
-            isWriteStalled = false;
-            maintenanceSignal.release();
-        } else if (mayRewritePages && hasExhaustedSpaceBudget()) {
-            isWriteStalled = generations.getCurrent().frozen() != null;
-            runExclusively(this::replaceMemtableForSpace);
             isWriteStalled = false;
             maintenanceSignal.release();
         }
@@ -290,38 +285,39 @@ public final class GroupStore implements OrderedStore, Closeable {
     }
 
     private void replaceFullMemtable() throws IOException {
-        if (isMemtableFull()) {
-            if (generations.getCurrent().frozen() != null) {
-                writeFrozenMemtable(planCleaning(false), NO_PAUSE);
-            }
-            freezeMemtable();
+        if (!isMemtableFull() && !hasExhaustedSpaceBudget()) {
+            return;
         }
+        Memtable frozen = generations.getCurrent().frozen();
+        if (frozen != null) {
+            // A replay cannot wait for space, so it goes on until it holds as much as two full memtables.
+            boolean canContinue = !hasRunMaintenance
+                    && generations.getCurrent().active().getPublishedBytes()
+                            < settings.memtableBytes()
+                                    + Math.max(0, settings.memtableBytes() - frozen.getPublishedBytes());
+            try {
+                if (isWaitingForSpace() && (canContinue || !isMemtableFull())) {
+                    throw new DiskFullException("No disk space for a checkpoint");
+                }
+                // Tombstones that collect in deltas would be folded all at once, beyond any budget.
+                writeFrozenMemtable(
+                        isMemtableFull()
+                                ? planCleaning(false)
+                                : new CleaningPolicy.Plan(List.of(), false, !wasOutOfSpace),
+                        NO_PAUSE);
+            } catch (DiskFullException e) {
+                if (canContinue) {
+                    return;
+                }
+                throw e;
+            }
+        }
+        freezeMemtable();
     }
 
     private boolean hasExhaustedSpaceBudget() {
         synchronized (writeLock) {
             return spaceBudget.isExhaustedBy(generations.getCurrent().active());
-        }
-    }
-
-    private void replaceMemtableForSpace() throws IOException {
-        if (!hasExhaustedSpaceBudget()) {
-            return;
-        }
-        try {
-            if (generations.getCurrent().frozen() != null) {
-                if (isWaitingForSpace()) {
-                    throw new DiskFullException("No disk space for a checkpoint");
-                }
-                // Tombstones that collect in deltas would be folded all at once, beyond any budget.
-                writeFrozenMemtable(new CleaningPolicy.Plan(List.of(), false, !wasOutOfSpace), NO_PAUSE);
-            }
-            freezeMemtable();
-        } catch (DiskFullException e) {
-            // A replay cannot wait, so it goes on while the memtable has room.
-            if (hasRunMaintenance) {
-                throw e;
-            }
         }
     }
 

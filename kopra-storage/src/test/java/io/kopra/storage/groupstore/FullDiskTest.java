@@ -77,10 +77,15 @@ class FullDiskTest {
     }
 
     @Test
-    void replaysWritesUpToTheMemtableWhileAnotherProgramHasAllSpace() throws IOException {
+    void replaysTwoMemtablesOfWritesWhileAnotherProgramHasAllSpace() throws IOException {
         fixture.directory.setCapacityBytes(fixture.measureFileBytes());
         for (StoreWrite delete : createDeletes()) {
             fixture.applyWrites(List.of(delete));
+        }
+        StoreWrite put = new StoreWrite.Put(
+                Table.ROWS, StoreKeys.createGroupKey(2, "other"), TestBatches.createValue(0, 1 << 20));
+        for (int count = 0; count < 2 * (fixture.settings.memtableBytes() >> 20) - 4; count++) {
+            fixture.applyWrites(List.of(put));
         }
         checkRows();
     }

@@ -164,7 +164,11 @@ final class Controller {
     }
 
     void handleJumpRequest(JumpRequest request) {
-        jumpRequests.addRequest(request.getMemberId(), request.getToken());
+        if (request.getSkippedMemberIdsCount() > 0) {
+            monitor.handleForcedStart(request.getMemberId(), request.getSkippedMemberIdsList());
+        } else {
+            jumpRequests.addRequest(request.getMemberId(), request.getToken());
+        }
         needsPlan = true;
     }
 

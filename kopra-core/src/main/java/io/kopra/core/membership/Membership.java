@@ -177,6 +177,7 @@ public final class Membership {
             case FALLBACK_REQUEST -> fallbackAcceptor.handleRequest(sender.getMemberId(), message.getFallbackRequest());
             case FALLBACK_REPLY -> fallbackProposer.handleReply(sender.getMemberId(), message.getFallbackReply());
             case EPOCH_REQUEST -> controller.handleEpochRequest(message.getEpochRequest());
+            case ADMISSION_REQUEST -> controller.handleAdmissionRequest(message.getAdmissionRequest());
             case MAP_NOTICE, KIND_NOT_SET -> {}
         }
     }
@@ -198,7 +199,9 @@ public final class Membership {
         fallbackProposer.discardVote(memberId);
     }
 
+    /** An empty node uses no relay, so its link to the controller may be down. */
     public void handleAdmissionRequest(AdmissionRequest request) {
+        sendToSystemMembers(MembershipMessage.newBuilder().setAdmissionRequest(request));
         controller.handleAdmissionRequest(request);
     }
 
@@ -208,10 +211,14 @@ public final class Membership {
 
     /** A starting node uses no relay, so its link to the controller may be down. */
     public void handleEpochRequest(EpochRequest request) {
-        for (int memberId : ShardRecords.getSystemShard(topology.getShardMap()).getMemberIdsList()) {
-            sendMessage(memberId, Lane.CONTROL, MembershipMessage.newBuilder().setEpochRequest(request));
-        }
+        sendToSystemMembers(MembershipMessage.newBuilder().setEpochRequest(request));
         controller.handleEpochRequest(request);
+    }
+
+    private void sendToSystemMembers(MembershipMessage.Builder message) {
+        for (int memberId : ShardRecords.getSystemShard(topology.getShardMap()).getMemberIdsList()) {
+            sendMessage(memberId, Lane.CONTROL, message);
+        }
     }
 
     /** Commits {@code change}, and passes null or the reason why it was not committed to {@code onFinished}. */

@@ -57,6 +57,20 @@ class AbsenceScenarioTest {
         assertThat(getShardMap().getVersion()).isOne();
     }
 
+    @Test
+    void emptyNodesRejoinOverAFailedLinkFromTheControllersSite() {
+        cutLink();
+        script.runFor(2 * LEASE_NANOS);
+
+        script.cluster
+                .getMachines(List.of(C))
+                .forEach(machine -> machine.getData().wipeDisks().run());
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(getShardMap().getLastMemberId()).isEqualTo(8);
+        assertThat(getShardMap().getShardsList()).allMatch(shard -> shard.getJoinsCount() == 0);
+    }
+
     private void cutLink() {
         script.addRule(LinkRule.cutLinks((sender, receiver) ->
                 List.of(sender.getSite(), receiver.getSite()).containsAll(List.of(A, C))));

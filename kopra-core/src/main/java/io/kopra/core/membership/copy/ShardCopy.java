@@ -350,7 +350,9 @@ final class ShardCopy {
     }
 
     private boolean deferIfBacklogged(Runnable step) {
-        boolean isBacklogged = batches.isBacklogged() || replicas.isBacklogged() || runtime.isDiskFull();
+        // A resync uses the disk reserve, because the node takes no deletes before it has ended.
+        boolean isBacklogged =
+                batches.isBacklogged() || replicas.isBacklogged() || (resync == null && runtime.isDiskFull());
         if (isBacklogged) {
             deferredStep = step;
         }

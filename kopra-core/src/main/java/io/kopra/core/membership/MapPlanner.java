@@ -186,6 +186,7 @@ final class MapPlanner {
                         && (observations.downIds().contains(memberId)
                                 || (movingCount < maxMovingCount
                                         && isIntact(shard)
+                                        && keepsWritableMajority(shard, memberId)
                                         && keepsProcedures(shard, memberId, ownerId)))) {
                     editor.startJoin(index, site, ownerId);
                     movingCount++;
@@ -210,6 +211,12 @@ final class MapPlanner {
 
     private boolean isIntact(Shard shard) {
         return ShardRecords.countVoters(shard, observations::isLive) == shard.getMemberIdsCount();
+    }
+
+    /** The site has no voter during a move. A shard that refuses writes already loses nothing, and a move may free its disks. */
+    private boolean keepsWritableMajority(Shard shard, int memberId) {
+        return !observations.canJoin(memberId)
+                || ShardRecords.countVoters(shard, observations::canJoin) != ShardRecords.getMajority(shard);
     }
 
     /** A majority defines a shard's procedures, so a move must not leave one of them to a minority of the voters. */

@@ -13,6 +13,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -161,6 +162,33 @@ class NodeServerTest {
         waitUntil("the data is set aside", () -> Files.exists(reasonFile));
         assertThat(reasonFile).hasContent("A peer has seen a later incarnation");
         assertThat(getStatus(config).getState()).isEqualTo(NodeState.EMPTY);
+    }
+
+    @Test
+    void deletesTheDataOfAReplacedNode() throws Exception {
+        NodeConfig config = createConfig("a");
+        NodeConfig successor = createConfig("b");
+        startCluster(List.of(config));
+        commitRow(config);
+        startServer(successor);
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder()
+                .setNodeName("a1")
+                .setNewNodeName("b1")
+                .setNewAddress(successor.network().address());
+        NodeInstance memberInstance = servers.getFirst().findInstance().orElseThrow();
+
+        AdminGrpc.newBlockingV2Stub(openChannel(config)).changeMembership(change.build());
+        waitUntil(
+                "the node has restarted",
+                () -> servers.getFirst()
+                        .findInstance()
+                        .filter(instance -> !instance.equals(memberInstance))
+                        .isPresent());
+
+        assertThat(config.storage().dataDirectory().resolve("set-aside")).doesNotExist();
+        assertThat(getStatus(config).getState()).isEqualTo(NodeState.EMPTY);
+        assertThat(readRow(successor)).isEqualTo(VALUE);
     }
 
     @Test

@@ -422,7 +422,7 @@ final class RunningNode implements Membership.Host {
     public void adoptShardMap(ShardMap shardMap) {
         String loss = Runs.findLossInMap(nodeRecord, getShardMap(), shardMap, membership.getCopiedJoinEpochs());
         if (loss != null) {
-            runtime.environment().dataLossHandler().accept(loss);
+            Runs.reportLossInMap(runtime, nodeRecord, getShardMap(), shardMap, loss);
             return;
         }
         runLocalWork();

@@ -256,8 +256,13 @@ public final class StartupCheck {
 
     private void adoptShardMap(ShardMap newShardMap) {
         String loss = Runs.findLossInMap(nodeRecord, shardMap, newShardMap, copiedJoinEpochs);
+        ShardMap previous = shardMap;
         selectShards(newShardMap);
-        reportLossIfAny(loss);
+        if (loss != null) {
+            isFinished = true;
+            stopQueries();
+            Runs.reportLossInMap(runtime, nodeRecord, previous, newShardMap, loss);
+        }
     }
 
     private void selectShards(ShardMap newShardMap) {

@@ -9,6 +9,7 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Call;
@@ -37,6 +38,7 @@ public final class Machine {
     private @Nullable Runnable interruption;
     private int stepsUntilInterruption;
     private boolean hasProcedures = true;
+    private @Nullable Timing timing;
 
     Machine(SimulatedCluster cluster, String name, int site) {
         this.cluster = cluster;
@@ -61,6 +63,15 @@ public final class Machine {
     /** Sets whether the processes that start from now on load the cluster's procedures. */
     public void setHasProcedures(boolean hasProcedures) {
         this.hasProcedures = hasProcedures;
+    }
+
+    /** Sets the timing of the processes that start from now on. */
+    public void setTiming(Timing timing) {
+        this.timing = timing;
+    }
+
+    Timing getTiming() {
+        return timing == null ? cluster.getSettings().timing() : timing;
     }
 
     Map<String, Procedure> getProcedures() {

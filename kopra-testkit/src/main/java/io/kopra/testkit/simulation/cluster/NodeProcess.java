@@ -65,7 +65,7 @@ final class NodeProcess implements Workers {
         NodeSettings nodeSettings = new NodeSettings(
                 machine.getName(),
                 Machine.formatAddress(machine.getName()),
-                settings.timing(),
+                machine.getTiming(),
                 settings.capacity(),
                 settings.readPolicy());
         runTask(() -> {

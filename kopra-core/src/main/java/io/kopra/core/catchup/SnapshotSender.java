@@ -3,6 +3,7 @@ package io.kopra.core.catchup;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.core.cluster.ReplyQueue;
+import io.kopra.core.paxos.Learner;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.proto.SnapshotRequest;
 import io.kopra.core.replica.GroupMessenger;
@@ -15,8 +16,10 @@ public final class SnapshotSender {
 
     private final GroupMessenger groupMessenger;
     private final ReplicaCache replicas;
+    private final Learner learner;
 
-    public SnapshotSender(GroupMessenger groupMessenger, ReplicaCache replicas) {
+    public SnapshotSender(GroupMessenger groupMessenger, ReplicaCache replicas, Learner learner) {
+        this.learner = learner;
         this.groupMessenger = groupMessenger;
         this.replicas = replicas;
     }
@@ -38,6 +41,9 @@ public final class SnapshotSender {
                 .setTransferId(request.getTransferId())
                 .setStartKey(request.getStartKey());
         if (!replica.hasRows() || replica.getCommitPosition() < request.getMinPosition()) {
+            if (replica.hasRows()) {
+                learner.fetchEntries(replica, site); // No change list names an entry that a leader has skipped here.
+            }
             sendChunk(replica, site, chunk.setIsRefused(true), permit);
             return;
         }

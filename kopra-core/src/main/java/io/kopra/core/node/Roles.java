@@ -232,7 +232,7 @@ final class Roles {
                 retention);
         bulkPacer =
                 new BulkPacer(runtime.timers(), runtime.environment().clock(), runtime.intervals(), batches::isBehind);
-        snapshotSender = new SnapshotSender(groupMessenger, replicas);
+        snapshotSender = new SnapshotSender(groupMessenger, replicas, learner);
         snapshotReceiver = new SnapshotReceiver(
                 runtime, localVoter, groupMessenger, batches, replicaLog, learner, retention, bulkPacer);
         overdueCheck = new OverdueCheck(runtime, replicas);

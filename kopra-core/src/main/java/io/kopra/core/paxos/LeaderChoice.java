@@ -75,6 +75,12 @@ public final class LeaderChoice {
             candidates = preferSites(candidates, ~SiteSets.of(ownSite));
         }
         candidates = preferSites(candidates, ~shedding.findRelievedSites(voters, replica.getShard(), terms));
+        if (mayHaveOnlyRows(replica, voters) && SiteSets.contains(liveSites, ownSite)) {
+            // Only a ballot shows that a site has rows; a successor's term does not. A row site takes the lead once it
+            // has them.
+            int promisedSite = replica.getPromisedBallot().getSite();
+            return SiteSets.contains(liveSites, promisedSite) ? promisedSite : ownSite;
+        }
         int ballotSite = findBallotSite(replica);
         if (replica.getPromisedBallot().getRound() > 0 && SiteSets.contains(candidates, ballotSite)) {
             return ballotSite;
@@ -87,6 +93,14 @@ public final class LeaderChoice {
             return ownSite;
         }
         return voters.findNearestSite(isAssigned ? placement.getHomeSite() : ownSite, candidates);
+    }
+
+    /** Returns whether this site is being demoted while a row site is down. The live row sites may all be copying its rows. */
+    private boolean mayHaveOnlyRows(Replica replica, VoterSet voters) {
+        int rowSites = Placements.getRowSites(replica.getPlacement());
+        return replica.isChangingRowSites()
+                && !SiteSets.contains(rowSites, topology.getSite())
+                && (rowSites & ~voters.getLiveSites()) != 0;
     }
 
     /**

@@ -30,6 +30,9 @@ final class WitnessSkipping {
 
     /** Returns the witnesses if {@code entries} can do without them, and otherwise no site. */
     int chooseSkippedSites(Replica replica, VoterSet voters, List<Entry> entries) {
+        if (replica.isChangingRowSites()) {
+            return 0; // A demoted site may be the only other source of the rows, so it must keep up.
+        }
         GroupState state = replica.getState();
         for (Entry entry : entries) {
             // Witnesses route requests by the placement, and list the groups that are not deleted.

@@ -91,6 +91,14 @@ public final class ReadService {
             servePinnedRead(voters, createJob(call));
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
             executeRead(replica, call);
+        } else if (consistency == Consistency.SNAPSHOT && replica.isChangingRowSites()) {
+            // This choice falls back on the demoted sites.
+            forwardRead(
+                    replica,
+                    voters,
+                    call,
+                    leaderChoice.chooseLeaderSite(
+                            replica, voters, call.getOrigin().declinedSites()));
         } else if (consistency == Consistency.SNAPSHOT) {
             forwarder.forwardToFullSite(call, voters, replica.getPlacement());
         } else {

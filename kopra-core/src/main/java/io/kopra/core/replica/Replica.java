@@ -197,6 +197,11 @@ public final class Replica {
         return !hasRows && Placements.isRowSite(placement, site);
     }
 
+    /** Returns whether a change of the row sites is not stable yet. New ones may then lack rows, and demoted ones keep theirs. */
+    public boolean isChangingRowSites() {
+        return placement.getReplicaChangePosition() > Math.max(1, stablePosition);
+    }
+
     public boolean hasTail() {
         return lastPosition > commitPosition;
     }

@@ -355,8 +355,7 @@ public final class Node implements CallHandler {
             return;
         }
         if (startupCheck != null) {
-            startupCheck.forceStart();
-            startupCheck.skipMembers(running == null ? List.of() : running.listAwaitedMemberIds());
+            startupCheck.forceStart(running == null ? List.of() : running.listAwaitedMemberIds());
         }
         onFinished.accept(
                 startupCheck == null && running == null

@@ -135,8 +135,16 @@ final class RunningNode implements Membership.Host {
                 recovered,
                 nodeRecord.getMaxLeaseNanos());
         rollbackGuard = new RollbackGuard(
-                runtime, topology, messenger, batches, nodeRecord, peerRecords, membership::handleRestart);
-        jumpRequester = new JumpRequester(topology, messenger, runId, membership::handleJumpRequest);
+                runtime,
+                topology,
+                messenger,
+                batches,
+                nodeRecord,
+                peerRecords,
+                check.getAbandonedIds(),
+                membership::handleRestart);
+        jumpRequester =
+                new JumpRequester(topology, messenger, runId, check.getAbandonedIds(), membership::handleJumpRequest);
         topology.getPendingJumps().setJumpRequired(check.requiresJump());
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);

@@ -8,12 +8,15 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Divergence;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.environment.DiskProof;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three sites, with full replicas at A and B. A and C commit while B is down, and C then votes with an older disk. */
 class ForkScenarioTest {
@@ -84,6 +88,66 @@ class ForkScenarioTest {
         script.runFor(10 * LEASE_NANOS);
 
         assertSameRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skippedMemberOfAForcedStartIsRebuiltWithTheLaterHistory(boolean isRestarted) {
+        Runnable heal = commitAndRollBack(3, false);
+        script.getMachine(A).getData().allowLossReport();
+        forceStart();
+        script.commitWrite(B);
+        if (isRestarted) {
+            script.getMachine(A).killProcess().run();
+            script.runFor(LEASE_NANOS);
+            script.getMachine(A).getData().allowLossReport();
+        }
+
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+        script.awaitSettledMembers();
+
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
+        assertThat(getStatus(C).getMemberId()).isEqualTo(3);
+        assertSameRows();
+    }
+
+    @Test
+    void forcedMemberIsRebuiltIfTheSkippedOneReturnsBeforeItIsGivenUp() {
+        Runnable heal = commitAndRollBack(3, false);
+        forceStart();
+        script.runUntil(() -> getStatus(C).getState() == NodeState.RUNNING);
+        PendingResponse write = script.execute(B, script.createWrite(GROUP_ID));
+
+        heal.run();
+        script.awaitSuccesses(List.of(write));
+        script.runFor(2 * LEASE_NANOS);
+        script.awaitSettledMembers();
+
+        assertThat(script.readCount(GROUP_ID, B)).isEqualTo(4);
+        assertThat(getStatus(A).getMemberId()).isOne();
+        assertSameRows();
+    }
+
+    @Test
+    void forcedMemberWaitsForAMajorityAndGivesUpNoPeerThatAnswers() {
+        commitAndRollBack(1, false);
+        Runnable restartB = script.getMachine(B).killProcess();
+        script.getMachine(C).cutPower().run();
+        script.runFor(LEASE_NANOS);
+        forceStart();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(getStatus(C).getState()).isEqualTo(NodeState.STARTING);
+
+        restartB.run();
+
+        script.commitWrite(B);
+        assertThat(getStatus(B).getMemberId()).isEqualTo(2);
+    }
+
+    private void forceStart() {
+        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setForceStart(true)))
+                .isNull();
     }
 
     private void assertSameRows() {

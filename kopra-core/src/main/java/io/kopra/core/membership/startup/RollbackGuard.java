@@ -15,6 +15,7 @@ import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
@@ -36,6 +37,7 @@ public final class RollbackGuard {
     private final NodeRecord nodeRecord;
     private final PeerRecords peerRecords;
     private final DirectSender sender;
+    private final Set<Integer> abandonedIds;
     private final IntConsumer onRestart;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
 
@@ -47,6 +49,7 @@ public final class RollbackGuard {
             BatchWriter batches,
             NodeRecord nodeRecord,
             PeerRecords peerRecords,
+            Set<Integer> abandonedIds,
             IntConsumer onRestart) {
         this.runtime = runtime;
         this.topology = topology;
@@ -54,6 +57,7 @@ public final class RollbackGuard {
         this.batches = batches;
         this.nodeRecord = nodeRecord;
         this.peerRecords = peerRecords;
+        this.abandonedIds = abandonedIds;
         this.onRestart = onRestart;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
     }
@@ -88,7 +92,9 @@ public final class RollbackGuard {
         String loss =
                 Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         if (loss != null) {
-            if (isFromAdmittedRun(frame) || answersOwnQuery(report)) {
+            // Once a forced node votes, a map decides which side is rebuilt. Otherwise both could be.
+            boolean isAbandoned = topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId());
+            if (!isAbandoned && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
                 reportLoss(loss);
             }
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {

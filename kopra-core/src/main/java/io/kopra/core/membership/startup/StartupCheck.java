@@ -20,10 +20,12 @@ import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.AttachedMaps;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,10 @@ public final class StartupCheck {
     private final long runId;
     private final long startNanos;
     private final PeerReports reports;
+
+    /** The members without which this node was forced to start. They may hold a history that it does not. */
+    private final Set<Integer> abandonedIds = new TreeSet<>();
+
     private ShardMap shardMap;
     private Set<Shard> storedShards = Set.of();
 
@@ -68,6 +74,7 @@ public final class StartupCheck {
     private int queryCount;
     private boolean isFinished;
     private boolean isForced;
+    private long majorityNanos = Long.MAX_VALUE;
     private boolean isQuerying = true;
 
     /** {@code isNewMember} means that this process was admitted under the member id, which thus has cast no vote. */
@@ -163,7 +170,7 @@ public final class StartupCheck {
                     + " Put the latest data back, or run `kopra node force-start`";
         } else if (isFinished) {
             return "It saves its new incarnation";
-        } else if (isDiskProven) {
+        } else if (isDiskProven || isForced) {
             return "It must reach a majority of each shard's voters, and has no answer from " + silentNames;
         } else if (isAwaitingNewPeers()) {
             return "It waits for the other nodes of its new cluster to start";
@@ -185,11 +192,40 @@ public final class StartupCheck {
         reports.skipMembers(memberIds);
     }
 
-    /** Takes the operator's word for this disk, in place of the answers that the check lacks now. */
-    public void forceStart() {
+    /** Takes the operator's word for this disk. {@code awaitedIds} are the silent sources of a resync that has begun. */
+    public void forceStart(List<Integer> awaitedIds) {
         hasUnrecoverableLoss = false;
         isForced = true;
-        skipMembers(listSilentPeers().stream().map(Member::getMemberId).toList());
+        if (isDiskProven && !isFinished) {
+            skipMembers(listSilentPeerIds());
+        } else if (unprovenShards.stream()
+                .allMatch(shard -> ShardRecords.countSources(
+                                shard, memberId -> !awaitedIds.contains(memberId) && !abandonedIds.contains(memberId))
+                        >= ShardRecords.getMajority(shard))) {
+            abandonMembers(awaitedIds);
+        }
+    }
+
+    /** Returns a view that grows if the resync is forced too. */
+    public Set<Integer> getAbandonedIds() {
+        return Collections.unmodifiableSet(abandonedIds);
+    }
+
+    private void abandonMembers(List<Integer> memberIds) {
+        memberIds.stream().filter(memberId -> !reports.isExempt(memberId)).forEach(abandonedIds::add);
+        skipMembers(memberIds);
+    }
+
+    /** A forced node must fetch from a majority, since it could later vote with any peer that it has not given up. */
+    private void abandonSilentPeersIfForced() {
+        if (isDiskProven || !storedShards.stream().allMatch(reports::hasMajorityWithThisNode)) {
+            return;
+        }
+        majorityNanos = Math.min(majorityNanos, runtime.getNowNanos());
+        if (isForced
+                && runtime.getNowNanos() - majorityNanos >= runtime.intervals().getRetryNanos()) {
+            abandonMembers(listSilentPeerIds());
+        }
     }
 
     /** Returns whether the disk may lack commits that no resync is sure to notice. */
@@ -320,6 +356,7 @@ public final class StartupCheck {
         if (isFinished || hasUnrecoverableLoss) {
             return;
         }
+        abandonSilentPeersIfForced();
         if (isAwaitingNewPeers()
                 || !storedShards.stream().allMatch(reports::hasMajorityWithThisNode)
                 || !unprovenShards.stream()
@@ -362,6 +399,10 @@ public final class StartupCheck {
         return shardMap.getMembersList().stream()
                 .filter(member -> peerIds.contains(member.getMemberId()))
                 .toList();
+    }
+
+    private List<Integer> listSilentPeerIds() {
+        return listSilentPeers().stream().map(Member::getMemberId).toList();
     }
 
     private List<Member> listSilentPeers() {

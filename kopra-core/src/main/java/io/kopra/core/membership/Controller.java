@@ -133,7 +133,11 @@ final class Controller {
         }
         int memberId = topology.getMemberId();
         updateMap(
-                shardMap -> OperatorChanges.applyChange(shardMap, change, memberId),
+                shardMap -> OperatorChanges.applyChange(
+                        shardMap,
+                        change,
+                        memberId,
+                        runtime.environment().clock().getWallMillis()),
                 ShardMaps.needsTakeover(topology.getShardMap(), change),
                 onFinished);
     }

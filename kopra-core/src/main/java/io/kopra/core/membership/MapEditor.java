@@ -5,17 +5,21 @@ import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the successor of a shard map. Each shard that it changes gets the new version as its epoch. */
 final class MapEditor {
+    private static final long RECOVERY_MARGIN = 20 * Positions.MIN_JUMP;
+
     private final ShardMap original;
     private final long version;
     private final Map<Integer, Member> members = new TreeMap<>();
@@ -99,13 +103,20 @@ final class MapEditor {
         shards.set(index, shards.get(index).toBuilder().setEpoch(version).build());
     }
 
-    void startRecovery(int index) {
+    /**
+     * The positions must also pass those of restores that no survivor knows of. A restore moves a group to the time in
+     * microseconds, or a few jumps above it if the backup's cluster had jumped.
+     */
+    void startRecovery(int index, long wallMillis) {
+        raiseShardOffset(index, wallMillis);
+        Shard shard = shards.get(index);
+        long wallMicros = TimeUnit.SECONDS.toMicros(TimeUnit.MILLISECONDS.toSeconds(wallMillis));
+        long jump = Math.max(0, wallMicros - ClientPositions.computeShardOffset(original, shard)) + RECOVERY_MARGIN;
         shards.set(
                 index,
-                shards.get(index).toBuilder()
-                        .setEpoch(version)
+                shard.toBuilder()
                         .setIsRecovering(true)
-                        .setRecoveryCount(shards.get(index).getRecoveryCount() + 1)
+                        .setPositionOffset(shard.getPositionOffset() + jump)
                         .build());
     }
 

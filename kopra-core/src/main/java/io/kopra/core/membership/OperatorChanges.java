@@ -34,7 +34,7 @@ final class OperatorChanges {
      * @param executorId the member that makes the change
      * @throws KopraException with {@code INVALID_REQUEST} and the reason, if the change is refused
      */
-    static ShardMap applyChange(ShardMap shardMap, MembershipChange change, int executorId) {
+    static ShardMap applyChange(ShardMap shardMap, MembershipChange change, int executorId, long wallMillis) {
         boolean isForced = shardMap.getRecoveryMemberId() != executorId && ShardMaps.needsTakeover(shardMap, change);
         OperatorChanges changes =
                 new OperatorChanges(shardMap, change, shardMap.getVersion() + (isForced ? FORCED_VERSION_STEP : 1));
@@ -44,7 +44,7 @@ final class OperatorChanges {
             case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
             case REPLACE -> changes.replaceNode(change.getReplace());
             case DECLARE_LOST ->
-                changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId);
+                changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, wallMillis);
             case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
             case FORCE_START -> {}
             case BACKUP -> {
@@ -118,11 +118,12 @@ final class OperatorChanges {
                 .clearShardCount());
     }
 
-    private void declareLost(Set<Integer> lostIds, int executorId) {
+    private void declareLost(Set<Integer> lostIds, int executorId, long wallMillis) {
         if (lostIds.contains(executorId)) {
             throw createRefusal("Member %d is running, so it is not lost", executorId);
         }
-        ShardRecords.listShardsLosingMajority(shardMap, lostIds).forEach(editor::startRecovery);
+        ShardRecords.listShardsLosingMajority(shardMap, lostIds)
+                .forEach(index -> editor.startRecovery(index, wallMillis));
         vacateMembers(editor, lostIds);
     }
 

@@ -116,7 +116,7 @@ class MapPlannerTest {
                         .setNewNodeName("new")
                         .setNewAddress("new:1"));
         applyChange(change);
-        assertThat(OperatorChanges.applyChange(shardMap, change.build(), 1)).isSameAs(shardMap);
+        assertThat(OperatorChanges.applyChange(shardMap, change.build(), 1, 0)).isSameAs(shardMap);
         settleMap();
         assertThat(joinCount).isEqualTo(32);
         assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("a1", "new");
@@ -236,7 +236,7 @@ class MapPlannerTest {
     }
 
     private void applyChange(MembershipChange.Builder change) {
-        shardMap = OperatorChanges.applyChange(shardMap, change.build(), 1);
+        shardMap = OperatorChanges.applyChange(shardMap, change.build(), 1, 0);
     }
 
     private void settleMap() {

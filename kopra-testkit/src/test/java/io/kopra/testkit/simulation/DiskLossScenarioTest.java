@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Positions;
+import io.kopra.api.Shards;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
@@ -19,6 +20,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Frame;
@@ -191,12 +193,10 @@ class DiskLossScenarioTest {
         // Only witnesses of this group survived, so it has its position and no rows.
         assertThat(script.getCounter(A, "emptied_groups")).isEqualTo(1);
         // Positions have jumped once for the recovery, and once because D started with no verified majority.
-        assertThat(script.commitWrite(A))
-                .isEqualTo(2 * Positions.MIN_JUMP
-                        + ShardRecords.getSystemShard(
-                                        script.cluster.getMembership().getLatestMap())
-                                .getPositionOffset()
-                        + 2);
+        assertThat(ShardRecords.getSystemShard(script.cluster.getMembership().getLatestMap())
+                        .getRecoveryCount())
+                .isEqualTo(2);
+        assertThat(script.commitWrite(A)).isEqualTo(computeFirstPositionAfterRecovery());
         assertThat(script.cluster.getMembership().getLatestMap().getRecoveryMemberId())
                 .isZero();
 
@@ -255,7 +255,7 @@ class DiskLossScenarioTest {
                 .isNull();
 
         assertThat(script.readCount("led-by-d", B)).isEqualTo(3);
-        assertThat(script.commitWrite(B)).isEqualTo(Positions.MIN_JUMP + 2);
+        assertThat(script.commitWrite(B)).isEqualTo(computeFirstPositionAfterRecovery());
     }
 
     @Test
@@ -281,9 +281,18 @@ class DiskLossScenarioTest {
                 .isNull();
         script.awaitSettledMembers();
 
-        assertThat(sendMessage(receiverId)).isEqualTo(Positions.MIN_JUMP + 2);
+        assertThat(sendMessage(receiverId)).isEqualTo(computeFirstPositionAfterRecovery());
         assertThat(script.readCount(receiverId, D)).isEqualTo(5);
         assertThat(script.describeReplica(GROUP_ID, A).getOutboxMessageCount()).isZero();
+    }
+
+    /** The survivors know position 1 of the emptied group. */
+    private long computeFirstPositionAfterRecovery() {
+        ShardMap shardMap = script.cluster.getMembership().getLatestMap();
+        long offset =
+                ClientPositions.computeShardOffset(shardMap, Shards.computeShard(GROUP_ID, shardMap.getShardsCount()));
+        assertThat(offset).isGreaterThanOrEqualTo(Positions.MIN_JUMP);
+        return offset + 2;
     }
 
     /** Returns the sender's position, after the message has had time to arrive. */

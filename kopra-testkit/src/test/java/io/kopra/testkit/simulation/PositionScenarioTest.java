@@ -19,13 +19,16 @@ import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which a client holds a position that is not one of the group's log. */
@@ -68,6 +71,53 @@ class PositionScenarioTest {
                     .containsExactly(position + 1);
         }
         assertThat(firstPosition).isGreaterThan(lostPosition);
+    }
+
+    @Test
+    void groupThatNoSurvivorKnowsServesReadsOfAtLeastALostPosition() {
+        Runnable heal = script.isolateSites(D, E);
+        script.createGroups(List.of("lost"));
+        loseFullSites(heal);
+
+        Request.Builder read = script.createRequest("lost")
+                .setRead(Ledger.createRead(Consistency.AT_LEAST).setPosition(1));
+        assertThat(executeForCode(read.build())).isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
+        read.getReadBuilder().setPosition(Positions.MAX_MIN_POSITION);
+        assertThat(executeForCode(read.build())).isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    /** A witness that is cut off never learns the offset, so only the time bounds it. */
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 1000"})
+    void recoveryPassesThePositionsOfARestoredGroup(boolean areWitnessesCutOff, long jumpsAboveTheTime) {
+        Runnable heal = areWitnessesCutOff ? script.isolateSites(D, E) : () -> {};
+        RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
+                .setRestoreId(1)
+                .setIsLast(true)
+                .setMinPosition(1_000 * SimulatedClock.START_WALL_MILLIS + jumpsAboveTheTime * Positions.MIN_JUMP);
+        CommitRequest.Builder restore = script.testbed
+                .client()
+                .createCommit(script.testbed.registry().allocateId())
+                .setRestoreChunk(chunk);
+        script.cluster.removeObserver(script.testbed.checker());
+        script.awaitSuccesses(List.of(script.execute(
+                A, script.createRequest(GROUP_ID).setCommit(restore).build())));
+        long lostPosition = script.commitWrite(A);
+        loseFullSites(heal);
+
+        assertThat(script.commitWrite(A)).isGreaterThan(lostPosition);
+    }
+
+    private void loseFullSites(Runnable heal) {
+        List.of(A, B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        heal.run();
+        script.cluster.removeObserver(script.testbed.checker());
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3));
+        assertThat(script.changeMembership(D, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
     }
 
     @ParameterizedTest

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups in one key range of a shard: compares this node's replicas with the sources' headers. */
@@ -218,7 +219,7 @@ final class CopyPage {
                         .setHasRows(replica.hasRows())
                         .setRequestsRows(mustHoldRows(group));
                 if (mustGiveUpRows(group)) {
-                    pulledGroup.setOldRowsPlacement(replica.getPlacement());
+                    pulledGroup.setLostState(replica.getState());
                 }
                 pulled.add(pulledGroup.build());
             }
@@ -231,16 +232,38 @@ final class CopyPage {
         return group.isLost && lacksRows(group) && findHigherLog(group) == NO_SOURCE;
     }
 
-    /** Makes each voter skip its tail, whose effects and states were computed from the lost rows. */
+    /**
+     * Moves the replica to a stable position that has no entry, above every source's log. Each other member can reach it only
+     * by a skip, which discards its tail and any unfinished snapshot. Their effects and states were computed from the lost
+     * rows, and must never be applied to older rows or to none.
+     */
     private void skipLostEntries(Group group) {
         Replica replica = group.getReplica();
-        long position = Arrays.stream(group.headers)
+        long listedPosition = Arrays.stream(group.headers)
                 .mapToLong(GroupHeader::getLastPosition)
-                .reduce(replica.getLastPosition(), Math::max);
-        if (position > replica.getCommitPosition()) {
-            Skip.Builder skip = Skip.newBuilder().setPosition(position).setState(replica.getState());
+                .reduce(0, Math::max);
+        if (replica.getStablePosition() < replica.getLastPosition()
+                || (replica.getStablePosition() <= listedPosition && mayHoldEffects(group))) {
+            // A restore in the tail may have been acknowledged, and positions must stay above it.
+            GroupState.Builder state = replica.getState().toBuilder()
+                    .setPositionOffset(
+                            replica.getStateAt(replica.getLastPosition()).getPositionOffset());
+            Skip.Builder skip = Skip.newBuilder()
+                    .setPosition(Math.max(listedPosition, replica.getLastPosition()) + 1)
+                    .setState(state);
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(skip));
         }
+    }
+
+    /** Returns whether a source retains entries, or waits for a snapshot, for which it buffers their effects. */
+    private boolean mayHoldEffects(Group group) {
+        return IntStream.range(0, listings.size()).anyMatch(index -> {
+            GroupHeader header = group.headers[index];
+            int site = listings.get(index).source().getSite();
+            return header.getStablePosition() < header.getLastPosition()
+                    || (header.getLacksRows()
+                            && Placements.isRowSite(header.getState().getPlacement(), site));
+        });
     }
 
     /** Rows come first: entries that follow them can be applied, while a skip would discard them. */

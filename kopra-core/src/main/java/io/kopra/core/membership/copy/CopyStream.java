@@ -104,8 +104,8 @@ final class CopyStream implements AutoCloseable {
             header = image.getHeader();
             isSkipping = receiver.getCommitPosition() < header.getStablePosition();
             commitPosition = Math.max(receiver.getCommitPosition(), header.getStablePosition());
-            boolean hasUsableRows = !header.getLacksRows()
-                    && (header.getCommitPosition() >= commitPosition || receiver.hasOldRowsPlacement());
+            boolean hasUsableRows =
+                    !header.getLacksRows() && (header.getCommitPosition() >= commitPosition || receiver.hasLostState());
             if (receiver.getRequestsRows() && hasUsableRows && (isSkipping || !receiver.getHasRows())) {
                 nextRowKey = ByteString.EMPTY;
             }
@@ -164,7 +164,10 @@ final class CopyStream implements AutoCloseable {
             if (nextRowKey.isEmpty()) {
                 record.setInstalledState(header.getState());
                 if (header.getCommitPosition() < commitPosition) {
-                    record.getInstalledStateBuilder().setPlacement(receiver.getOldRowsPlacement());
+                    // Other members have decided by the latest placement whether they hold rows.
+                    record.getInstalledStateBuilder()
+                            .setPlacement(receiver.getLostState().getPlacement())
+                            .setPositionOffset(receiver.getLostState().getPositionOffset());
                 }
             }
             return nextRowKey.isEmpty();

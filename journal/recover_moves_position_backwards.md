@@ -1,0 +1,35 @@
+# recover_moves_position_backwards
+
+Found by an independent model testing membership changes.
+
+## How it showed
+
+A group was restored from another cluster's backup, and moved to position 1799417264478001. After its full replicas were lost and recovered, its next commit
+had position 1000000000007, and reads of at least the earlier position were refused.
+
+## Cause
+
+A restore of one group keeps its jump in the group's state, which was lost with the full replicas. The recovery added only 10^12.
+
+## Fix
+
+No single source knows the lost offset in every case, so there are two.
+
+- The time. A recovery raises the shard's offset to 2 × 10^13 above both its earlier value and the time in microseconds (`MapEditor.startRecovery`). A restore moves a group to
+  the time, or 10^12 above its backup's positions, so this also covers a group that no survivor knows.
+- The survivors. An entry that changes a group's offset goes to the witnesses, like one that changes its placement. A lost group keeps the offset at the end of the highest
+  surviving log, also with a lagging replica's rows.
+
+One case is left: every survivor missed the restore, and its `min_position` was over 2 × 10^13 above the time of the recovery. That takes a backup of a cluster
+that was itself recovered in the last eight months or has jumped some twenty times, or a `min_position` that a program chose. Closing it would take a change of the shard map for each
+restored group, which a caller without an admin certificate may not make.
+
+Rejected: adding the time to the offset, instead of raising the offset to it. Clusters start at the time, so the fourth recovery would pass 2^53.
+
+## Cost
+
+Each recovery uses 2 × 10^13 of the 7 × 10^15 positions that are exact in JSON.
+
+## Test
+
+`PositionScenarioTest.recoveryPassesThePositionsOfARestoredGroup`, and `MajorityLossSimulationTest`.

@@ -43,7 +43,9 @@ public final class CallTable {
         calls.addElement(pending);
         byteCount += pending.getHeapBytes();
         runtime.countEvent(EventCounts.Event.REQUESTS);
-        if ((calls.getSize() > 1 && byteCount > runtime.settings().capacity().maxBufferedBytes())
+        // Deliveries may be delayed, so they leave a quarter of the bytes to clients.
+        long maxBytes = runtime.settings().capacity().maxBufferedBytes();
+        if ((calls.getSize() > 1 && byteCount > (call.hasDelivery() ? maxBytes / 4 * 3 : maxBytes))
                 || replicas.isBacklogged()) {
             runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             pending.refuseForNodeOverload("Node %s has %d pending requests"

@@ -114,9 +114,13 @@ public final class Forwarder {
         int callBytes = call.getCall().getSerializedSize();
         // Long enough for a commit that waits out a lease, and short enough to retry after a lost frame.
         long leaseNanos = runtime.intervals().leaseNanos();
+        // A procedure's timeout must also arrive in time. It takes about three of them in a child process.
+        long procedureNanos = call.getRequest().getCommit().hasProcedureCall()
+                ? 3 * runtime.settings().timing().procedureTimeout().toNanos()
+                : 0;
         long maxNanos = call.getRequest().hasWatch()
                 ? WATCH_TIMEOUT_LEASES * leaseNanos
-                : leaseNanos * 3 / 2 + callBytes * NANOS_PER_BYTE;
+                : Math.max(leaseNanos * 3 / 2, procedureNanos) + callBytes * NANOS_PER_BYTE;
         long timeoutNanos = Math.min(call.getOrigin().deadlineNanos() - nowNanos, maxNanos);
         // An idle watch is answered at its timeout, and that answer must arrive before this node's own.
         long marginNanos = call.getRequest().hasWatch() ? Math.min(timeoutNanos, leaseNanos) / 2 : 0;

@@ -51,6 +51,27 @@ class WriteMemoryScenarioTest {
     }
 
     @Test
+    void deliveriesLeaveAQuarterOfTheAdmittedBytesToClients() {
+        List<Response> responses = new ArrayList<>();
+        Call.Builder delivery =
+                Call.newBuilder().setRequest(script.createWrite(GROUP_ID)).setExpansionBytes(400 << 10);
+        delivery.getDeliveryBuilder().setSenderGroupId("sender");
+        Call write = Call.newBuilder()
+                .setRequest(script.createWrite(GROUP_ID))
+                .setExpansionBytes(400 << 10)
+                .build();
+        // The safety checks know only deliveries that a sender has enqueued.
+        script.cluster.removeObserver(script.testbed.checker());
+
+        List.of(delivery.build(), delivery.build(), write)
+                .forEach(call -> script.getMachine(A).submitCall(call, responses::add));
+        script.runUntil(() -> responses.size() == 3);
+
+        assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(responses.getLast().getPosition()).isEqualTo(2);
+    }
+
+    @Test
     void leaderDropsAWriteThatTimesOutBeforeItsEntryCommits() {
         script.dropMessages(ScriptedCluster.SentMessage::isAccepted);
 

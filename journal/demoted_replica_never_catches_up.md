@@ -18,4 +18,4 @@ Returning a call to the site that passed it on would need a new field to prevent
 
 **Cost.** Witnesses get every entry during a change.
 
-**Tests.** `DemotionScenarioTest`.
+**Tests.** `DemotionScenarioTest.demotedSitesServeRequestsDuringTheCopy` fails without the fix. The other two tests of that class pass without it: four attempts did not make the simulated leader skip a demoted site. So only the run on real processes covers the skipping and the fetch by a source that is behind.

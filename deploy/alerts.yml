@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "A queued message on {{ $labels.instance }} is more than five minutes old."
 
+      - alert: KopraRestoreUnfinished
+        expr: max(kopra_restore_unfinished) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A restore of the cluster is unfinished, so no queued message is delivered."
+
       - alert: KopraDeadLetters
         expr: kopra_dead_letters > 0
         for: 5m

@@ -5,6 +5,9 @@ import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * A reference to a value of up to 100 MiB, whose chunks are rows of its group under {@link #KEY_PREFIX}. An upload has a
@@ -26,6 +29,11 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
 
     private static final Key MARKER_PREFIX = KEY_PREFIX.appendElements(0);
     private static final Key CHUNK_PREFIX = KEY_PREFIX.appendElements(1);
+    private static final Key SIZE_PREFIX = KEY_PREFIX.appendElements(2);
+
+    /** The chunks that the client of release 0.2.0 has in flight. */
+    private static final int UNCOUNTED_CHUNKS_IN_FLIGHT = 4;
+
     private static final int ENCODED_BYTES = KEY_PREFIX.bytes().size() + TransactionId.SIZE_BYTES + Long.BYTES;
 
     /** Returns the bytes that an attached key holds. They also pass the reference to a procedure. */
@@ -48,7 +56,7 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
 
     /**
      * Makes this upload the value of {@code key}, and deletes the previous value. Throws {@code INVALID_REQUEST} if the
-     * upload is of another group, has expired, or is already attached.
+     * upload is of another group, has expired, is already attached, or lacks chunks after a restore.
      */
     public void attachValue(Transaction transaction, Key key) {
         Key markerKey = createMarkerKey(uploadId);
@@ -57,9 +65,30 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
                     ErrorCode.INVALID_REQUEST,
                     "Upload " + uploadId + " is of another group, has expired, or is already attached");
         }
+        if (!hasAllChunks(transaction)) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The chunks of upload %s do not have its %d bytes, as after a restore of the group; upload it again"
+                            .formatted(uploadId, sizeBytes));
+        }
         deleteValue(transaction, key);
         transaction.deleteRow(markerKey);
+        transaction.deleteRow(createSizeKey(uploadId));
         transaction.putValue(key, encodeReference());
+    }
+
+    private boolean hasAllChunks(Transaction transaction) {
+        ByteString storedSize = transaction.getValue(createSizeKey(uploadId));
+        if (storedSize != null) {
+            return Counters.decodeCounter(storedSize) == sizeBytes;
+        }
+        // Release 0.2.0 counted no bytes. It sent its last chunks only after all earlier ones had committed.
+        long chunkCount = (sizeBytes + CHUNK_BYTES - 1) / CHUNK_BYTES;
+        List<Key> lastChunkKeys = LongStream.range(Math.max(0, chunkCount - UNCOUNTED_CHUNKS_IN_FLIGHT), chunkCount)
+                .mapToObj(index -> createChunkPrefix(uploadId).appendElements(index))
+                .toList();
+        return lastChunkKeys.isEmpty()
+                || transaction.getValues(lastChunkKeys).stream().allMatch(Objects::nonNull);
     }
 
     /** Deletes the row at {@code key}, and its chunks if it is a streamed value. {@code deleteRow} would leave them. */
@@ -96,12 +125,26 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
         return new ConditionalWriteBuilder().requireValue(createMarkerKey(uploadId), uploadId.bytes());
     }
 
+    /** Returns the write of one chunk. Its condition keeps a delayed chunk from outliving the deletion of its upload. */
+    public static ConditionalWrite createChunkWrite(TransactionId uploadId, int index, ByteString chunk) {
+        return requireUnattached(uploadId)
+                .putValue(createChunkPrefix(uploadId).appendElements(index), chunk)
+                .addLong(createSizeKey(uploadId), chunk.size())
+                .build();
+    }
+
     /** Returns the write that deletes an upload, unless it has been attached. */
     public static ConditionalWrite createUploadDeletion(TransactionId uploadId) {
         return requireUnattached(uploadId)
                 .deleteRow(createMarkerKey(uploadId))
+                .deleteRow(createSizeKey(uploadId))
                 .deleteRange(createChunkPrefix(uploadId).getPrefixRange())
                 .build();
+    }
+
+    /** Returns the key of the counter of the bytes that an unattached upload has stored. */
+    private static Key createSizeKey(TransactionId uploadId) {
+        return SIZE_PREFIX.appendElements(uploadId.bytes());
     }
 
     private static boolean isReference(ByteString bytes) {

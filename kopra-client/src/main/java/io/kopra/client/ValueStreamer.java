@@ -44,7 +44,6 @@ record ValueStreamer(KopraClient client, String groupId, Duration timeout) {
 
     /** Returns the size of the value. */
     private long writeChunks(TransactionId uploadId, InputStream input) throws IOException {
-        Key chunkPrefix = StreamedValue.createChunkPrefix(uploadId);
         ArrayDeque<CompletableFuture<CommitOutcome>> outcomes = new ArrayDeque<>();
         long sizeBytes = 0;
         for (int index = 0; ; index++) {
@@ -57,10 +56,8 @@ record ValueStreamer(KopraClient client, String groupId, Duration timeout) {
             if (outcomes.size() == MAX_CHUNKS_IN_FLIGHT) {
                 outcomes.remove().join().requireCommitted();
             }
-            // The condition keeps a delayed chunk from outliving the deletion of its upload.
-            ConditionalWrite write = StreamedValue.requireUnattached(uploadId)
-                    .putValue(chunkPrefix.appendElements(index), UnsafeByteOperations.unsafeWrap(chunk))
-                    .build();
+            ConditionalWrite write =
+                    StreamedValue.createChunkWrite(uploadId, index, UnsafeByteOperations.unsafeWrap(chunk));
             outcomes.add(client.getAsyncClient().commitConditionalWrite(groupId, write, timeout));
         }
         outcomes.forEach(outcome -> outcome.join().requireCommitted());

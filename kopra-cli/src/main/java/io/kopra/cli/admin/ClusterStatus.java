@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
  * @param unavailableShardCount shards without a majority of live, voting members
  * @param laggingGroupCount summed over the live nodes
  * @param isFullyReplicated every voter is live and voting, and knows of no change that it lacks
+ * @param isRestoring a restore of the cluster is unfinished, so no message is delivered
  * @param missingProcedures by the name of a live node, the procedures that it lacks and another live node has.
  *     A rolling change of the jars passes through this state, so it does not affect {@code isFullyReplicated}
  */
@@ -35,6 +36,7 @@ public record ClusterStatus(
         int unavailableShardCount,
         long laggingGroupCount,
         boolean isFullyReplicated,
+        boolean isRestoring,
         long outboxGroupCount,
         long oldestMessageAgeMs,
         long deadLetterCount,
@@ -84,6 +86,7 @@ public record ClusterStatus(
                 unavailableShardCount,
                 nodes.stream().mapToLong(NodeSummary::laggingGroupCount).sum(),
                 isFullyReplicated && minVoterCount == shardMap.getSitesCount(),
+                shardMap.getBackup().getIsRestoring(),
                 nodes.stream().mapToLong(NodeSummary::outboxGroupCount).sum(),
                 nodes.stream().mapToLong(NodeSummary::oldestMessageAgeMs).max().orElse(0),
                 sumStatuses(results, NodeStatus::getDeadLetterCount),

@@ -92,6 +92,10 @@ public final class StatusCommand implements KopraCommand {
                                 node.laggingGroupCount(),
                                 String.join("; ", node.problems())))
                         .toList()));
+        if (status.isRestoring()) {
+            lines.add("Problem: a restore of the cluster is unfinished, so no message is delivered. If its command has"
+                    + " stopped, resume it, run it again, or run `kopra backup cancel`");
+        }
         status.missingProcedures()
                 .forEach((nodeName, names) -> lines.add("Problem: %s lacks procedures that other nodes have: %s"
                         .formatted(nodeName, Text.escapeText(String.join(", ", names)))));

@@ -54,6 +54,9 @@ function* listMajorityFindings(state) {
  * @returns {Generator<Finding>}
  */
 function* listOtherFindings(state) {
+  if (state.cluster.is_restoring) {
+    yield { className: "warning", label: "Restoring", text: "A restore of the cluster is unfinished, so no message is delivered." };
+  }
   const { cluster, history } = state;
   const className = "warning";
   if (listNodesInState(state, "SUSPECTED", "NOT_VOTING").length > 0) {

@@ -12,7 +12,7 @@
  * @typedef {{cluster_id: string, shard_map_version: number, node_count: number, live_node_count: number,
  *   fault_tolerance: number, unavailable_shard_count: number, lagging_group_count: number,
  *   dead_letter_count: number, is_fully_replicated: boolean, outbox_group_count: number, oldest_message_age_ms: number, sites: Site[],
- *   nodes: NodeSummary[]}} Cluster
+ *   is_restoring: boolean, nodes: NodeSummary[]}} Cluster
  * @typedef {{site: string, peer_site: string, round_trip_ms: number | null, pair_count: number,
  *   silent_count: number, relayed_count: number, lease_count: number}} SiteLink
  * @typedef {{group_id: string, node: string, requests_per_second: number}} HotGroup

@@ -13,6 +13,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.Positions;
+import io.kopra.api.StreamedValue;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.BackupChange;
@@ -29,6 +30,7 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Writes;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
@@ -40,6 +42,7 @@ import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.core.model.StoredMessages;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -289,6 +292,42 @@ class BackupRestoreTest {
 
         try (TestCluster newCluster = new TestCluster(directory, "new")) {
             newCluster.runBackupCommand(0, "restore", file, "--all");
+        }
+    }
+
+    @Test
+    void refusesToAttachAnUploadFromWhichARestoreRemovedChunks() throws IOException {
+        int chunkBytes = StreamedValue.CHUNK_BYTES;
+        ByteArrayInputStream input = new ByteArrayInputStream(new byte[16 * chunkBytes]) {
+            @Override
+            public byte[] readNBytes(int length) throws IOException {
+                if (pos == chunkBytes) {
+                    cluster.runBackupCommand(0, "create", file, "--group", "mailbox");
+                } else if (pos == 8 * chunkBytes) {
+                    cluster.runBackupCommand(0, "restore", file, "--group", "mailbox");
+                }
+                return super.readNBytes(length);
+            }
+        };
+        StreamedValue value = client.uploadValue("mailbox", input, TIMEOUT);
+
+        assertThatThrownBy(() -> commitTransaction("mailbox", transaction -> value.attachValue(transaction, KEY)))
+                .hasMessageContaining("upload it again");
+    }
+
+    @Test
+    void statusReportsAnUnfinishedRestore() throws InterruptedException {
+        try (AdminClient admin = cluster.openAdminClient()) {
+            ShardMap shardMap = ShardMapReader.fetchShardMap(admin, TIMEOUT);
+            String address = shardMap.getMembers(0).getAddress();
+            assertThat(admin.getStatus(address, TIMEOUT).join().getIsRestoring())
+                    .isFalse();
+            assertThat(cluster.fetchStatus().get("is_restoring").getAsBoolean()).isFalse();
+
+            new ClusterControl(admin, shardMap, TIMEOUT).submitChange(BackupChange.Kind.START_RESTORE, 1);
+
+            waitUntil(() -> admin.getStatus(address, TIMEOUT).join().getIsRestoring());
+            assertThat(cluster.fetchStatus().get("is_restoring").getAsBoolean()).isTrue();
         }
     }
 

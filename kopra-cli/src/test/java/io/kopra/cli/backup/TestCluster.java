@@ -108,6 +108,10 @@ final class TestCluster implements AutoCloseable {
         return runCommand(expectedExitStatus, commandLine);
     }
 
+    JsonObject fetchStatus() {
+        return runCommand(0, List.of("status", "--config", configFile.toString(), "--timeout", "30"));
+    }
+
     JsonObject eraseDeletedData(int expectedExitStatus) {
         return runCommand(
                 expectedExitStatus,

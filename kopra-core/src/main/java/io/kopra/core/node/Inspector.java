@@ -64,6 +64,7 @@ final class Inspector {
                         runtime.environment().clock().getWallMillis()))
                 .addAllDivergences(roles.scrubber.getDivergences())
                 .setIsWalStalled(batches.isStalled())
+                .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {

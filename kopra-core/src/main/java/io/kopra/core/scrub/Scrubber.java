@@ -119,9 +119,27 @@ public final class Scrubber {
             activeVisitCount++;
             replicas.withReplica(groupId, replica -> {
                 startComparison(replica);
-                uploadCollector.collectUploads(replica, () -> activeVisitCount--);
+                startUploadCollection(replica);
             });
         }
+    }
+
+    /** Ends the visit. If an upload has expired by this node's clock, another site's answer starts the deletions. */
+    private void startUploadCollection(Replica replica) {
+        if (topology.getSiteCount() == 1) {
+            uploadCollector.collectUploads(replica, uploadCollector.computeUnsteppedMillis(), () -> activeVisitCount--);
+            return;
+        }
+        String groupId = replica.getGroupId();
+        uploadCollector.findExpiredUpload(replica, Long.MAX_VALUE, uploadId -> {
+            activeVisitCount--;
+            if (uploadId != null) {
+                replicas.withReplica(groupId, current -> {
+                    int sites = SiteSets.remove(Placements.getRowSites(current.getPlacement()), topology.getSite());
+                    sendMessage(current, sites, ScrubMessage.newBuilder().setWallClockQuery(true));
+                });
+            }
+        });
     }
 
     private void trackRebuilds() {
@@ -191,6 +209,16 @@ public final class Scrubber {
                 }
             }
             case CHECKSUM, REFUSAL -> handleAnswer(replica, site, message);
+            case WALL_CLOCK_QUERY ->
+                sendMessage(
+                        replica,
+                        SiteSets.of(site),
+                        ScrubMessage.newBuilder()
+                                .setWallMillis(runtime.environment().clock().getWallMillis()));
+            case WALL_MILLIS -> {
+                activeVisitCount++;
+                uploadCollector.collectUploads(replica, message.getWallMillis(), () -> activeVisitCount--);
+            }
             case KIND_NOT_SET -> {}
         }
     }
@@ -259,11 +287,11 @@ public final class Scrubber {
     }
 
     private void sendMessage(Replica replica, int sites, Comparison comparison, ScrubMessage.Builder message) {
+        sendMessage(replica, sites, message.setPosition(comparison.position));
+    }
+
+    private void sendMessage(Replica replica, int sites, ScrubMessage.Builder message) {
         groupMessenger.sendLazily(
-                replica,
-                sites,
-                replica.createMessage()
-                        .setScrub(message.setPosition(comparison.position))
-                        .build());
+                replica, sites, replica.createMessage().setScrub(message).build());
     }
 }

@@ -13,15 +13,22 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Deletes the expired uploads of each group that the scrubber visits (journal/streamed-values.md). */
+/**
+ * Deletes the expired uploads of each group that the scrubber visits (journal/streamed-values.md). An upload must have
+ * expired by two clocks: the home's wall clock, and that of another site or, with one site, the monotonic clock.
+ */
 public final class UploadCollector {
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final ReplicaCache replicas;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
+    private final long startWallMillis;
+    private final long startNanos;
 
     public UploadCollector(
             NodeRuntime runtime,
@@ -32,19 +39,40 @@ public final class UploadCollector {
         this.localVoter = localVoter;
         this.replicas = replicas;
         this.callSubmitter = callSubmitter;
+        startWallMillis = runtime.environment().clock().getWallMillis();
+        startNanos = runtime.getNowNanos();
     }
 
-    /** Deletes one upload at a time, if this is the group's home. After a failure, the rest waits for the next visit. */
-    void collectUploads(Replica replica, Runnable onFinished) {
+    /** Returns what the wall clock would show if it had not been stepped since the node started. */
+    long computeUnsteppedMillis() {
+        return startWallMillis + TimeUnit.NANOSECONDS.toMillis(runtime.getNowNanos() - startNanos);
+    }
+
+    /**
+     * Deletes one upload at a time, among those that have also expired at {@code otherWallMillis}. After a failure, the
+     * rest waits for the next visit.
+     */
+    void collectUploads(Replica replica, long otherWallMillis, Runnable onFinished) {
+        String groupId = replica.getGroupId();
+        findExpiredUpload(replica, otherWallMillis, uploadId -> {
+            if (uploadId == null) {
+                onFinished.run();
+            } else {
+                deleteUpload(groupId, uploadId, otherWallMillis, onFinished);
+            }
+        });
+    }
+
+    /** Passes on null unless this is the group's home, and an upload has expired by its clock and at {@code maxWallMillis}. */
+    void findExpiredUpload(Replica replica, long maxWallMillis, Consumer<@Nullable TransactionId> onResult) {
         GroupState state = replica.getState();
         if (!replica.hasRows()
                 || state.getPlacement().getHomeSite() != localVoter.getSite()
                 || localVoter.findVoters(replica) == null) {
-            onFinished.run();
+            onResult.accept(null);
             return;
         }
-        String groupId = replica.getGroupId();
-        long wallMillis = runtime.environment().clock().getWallMillis();
+        long wallMillis = Math.min(runtime.environment().clock().getWallMillis(), maxWallMillis);
         Scan scan = Scan.newBuilder()
                 .setRange(RowSpace.getUserSpace(state).encodeRange(StreamedValue.createExpiredMarkerRange(wallMillis)))
                 .setLimit(1)
@@ -54,15 +82,11 @@ public final class UploadCollector {
                     ? ByteString.EMPTY
                     : page.getRows(0).getValue();
             // A client can write any value in this range.
-            if (uploadId.size() == TransactionId.SIZE_BYTES) {
-                deleteUpload(groupId, new TransactionId(uploadId), onFinished);
-            } else {
-                onFinished.run();
-            }
+            onResult.accept(uploadId.size() == TransactionId.SIZE_BYTES ? new TransactionId(uploadId) : null);
         });
     }
 
-    private void deleteUpload(String groupId, TransactionId uploadId, Runnable onFinished) {
+    private void deleteUpload(String groupId, TransactionId uploadId, long otherWallMillis, Runnable onFinished) {
         Environment environment = runtime.environment();
         Call.Builder call = Call.newBuilder();
         call.getRequestBuilder()
@@ -75,7 +99,7 @@ public final class UploadCollector {
             if (response.hasError()) {
                 onFinished.run();
             } else {
-                replicas.withReplica(groupId, replica -> collectUploads(replica, onFinished));
+                replicas.withReplica(groupId, replica -> collectUploads(replica, otherWallMillis, onFinished));
             }
         });
     }

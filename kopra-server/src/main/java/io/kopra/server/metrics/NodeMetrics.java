@@ -112,6 +112,7 @@ public final class NodeMetrics implements AutoCloseable {
         registerStatusGauge("lagging.groups", NodeStatus::getLaggingGroupCount);
         registerStatusGauge("outbox.groups", NodeStatus::getOutboxGroupCount);
         registerStatusGauge("oldest.message.age.seconds", status -> status.getOldestMessageAgeMillis() / 1e3);
+        registerStatusGauge("restore.unfinished", status -> toNumber(status.getIsRestoring()));
         registerStatusGauge("dead.letters", NodeStatus::getDeadLetterCount);
         registerStatusGauge("dead.letter.groups", NodeStatus::getDeadLetterGroupCount);
         registerStatusGauge("wal.stalled", status -> toNumber(status.getIsWalStalled()));

@@ -43,6 +43,17 @@ class UploadScenarioTest {
         assertThat(listKeys()).containsExactly(StreamedValue.createMarkerKey(recentId), createChunkKey(recentId));
     }
 
+    @Test
+    void homeWhoseClockIsAheadKeepsAnUploadInProgress() {
+        script.cluster.removeObserver(script.testbed.checker());
+        TransactionId uploadId = startUpload(SimulatedClock.START_WALL_MILLIS);
+
+        script.getHardware(A).clock.stepWallClock(2 * StreamedValue.UPLOAD_TIMEOUT.toMillis());
+        script.runFor(3 * SCRUB_INTERVAL.toNanos());
+
+        assertThat(listKeys()).containsExactly(StreamedValue.createMarkerKey(uploadId), createChunkKey(uploadId));
+    }
+
     private TransactionId startUpload(long creationMillis) {
         long id = script.testbed.registry().allocateId();
         TransactionId uploadId = ActionRegistry.encodeTransactionId(creationMillis, id);

@@ -3,12 +3,14 @@ package io.kopra.core.catchup;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.paxos.Replicator;
 import io.kopra.core.paxos.Retention;
+import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
@@ -120,6 +122,9 @@ public final class Repairer {
 
     public void handleFetch(Replica replica, int site, Fetch fetch) {
         replicaLog.logPromiseIfHigher(replica, fetch.getPromisedBallot());
+        if (isLaggingCandidate(replica, site, fetch) && isCurrentFullReplica(replica)) {
+            leadGroup(replica, localVoter.getVoters(replica));
+        }
         Mark logEnd = fetch.getLogEnd();
         boolean followsOwnLog = localVoter.isLeading(replica)
                 && Ballots.isSame(logEnd.getBallot(), replica.getAcceptedBallot())
@@ -143,6 +148,34 @@ public final class Repairer {
         } else {
             resolveTail(replica, site, fetch, lane);
         }
+    }
+
+    /** Returns whether {@code site} is in an election that its missed log holds up for more than one reply. */
+    private static boolean isLaggingCandidate(Replica replica, int site, Fetch fetch) {
+        return fetch.getPreviousReplyBytes() > 0
+                && !fetch.getIsBackground()
+                && replica.getPromisedBallot().getSite() == site
+                && !Ballots.isSame(replica.getPromisedBallot(), replica.getAcceptedBallot())
+                && replica.getCommitPosition() - fetch.getLogEnd().getPosition() > Placements.MAX_LISTED_ENTRIES;
+    }
+
+    private boolean isCurrentFullReplica(Replica replica) {
+        return replica.hasRows()
+                && replica.getMark() == null
+                && Placements.isRowSite(replica.getPlacement(), localVoter.getSite())
+                && !runtime.isDiskFull();
+    }
+
+    /** Returns whether an election here would depose a live full site, and then wait for a long log. */
+    public boolean isFarBehindLeader(Replica replica, VoterSet voters) {
+        Mark mark = replica.getMark();
+        Ballot promised = replica.getPromisedBallot();
+        return mark != null
+                && mark.getPosition() - replica.getLastPosition() > Placements.MAX_LISTED_ENTRIES
+                && promised.getSite() != localVoter.getSite()
+                && SiteSets.contains(
+                        voters.getLiveSites() & Placements.getRowSites(replica.getPlacement()), promised.getSite())
+                && !localVoter.terms().isFenced(replica.getShard(), promised);
     }
 
     /** Deals with the positions above the commit position, now that {@code site} has been sent those up to it. */

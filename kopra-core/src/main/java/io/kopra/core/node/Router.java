@@ -151,6 +151,12 @@ public final class Router {
                 call.sendError(ErrorCode.UNAVAILABLE, "The only site that can lead the group now lacks the procedure");
                 return;
             }
+            if (repairer.isFarBehindLeader(replica, voters)) {
+                // The leader passed the call on before its election. The client's resend reaches it.
+                repairer.repairReplica(replica);
+                call.sendError(ErrorCode.UNAVAILABLE, "This site is catching up with the group's leader");
+                return;
+            }
             writes.submitWrite(replica, call);
             if (call.getRequest().hasCommit() && !call.isDone() && !localVoter.isLeading(replica)) {
                 runtime.countEvent(EventCounts.Event.WRITES_AWAITING_ELECTION);

@@ -254,12 +254,11 @@ public final class BackgroundRepair {
             return false;
         }
         return switch (kind) {
+            // On a full disk the stream and the snapshots wait, and a repair takes only what frees space.
             case BEHIND ->
-                !stream.isRunning()
-                        && pacer.hasBackgroundCredit()
+                pacer.hasBackgroundCredit()
                         && countInFlight() < pacer.getWindow()
-                        && snapshots.hasCapacity()
-                        && !runtime.isDiskFull();
+                        && (runtime.isDiskFull() || (!stream.isRunning() && snapshots.hasCapacity()));
             // These get a share above the window, so that a long catch-up does not starve them.
             case TAIL, RETAINED, OUTBOX -> countInFlight() < 2 * pacer.getWindow();
             // An election costs more than a repair and is less urgent, so it waits for the end of a catch-up.
@@ -286,7 +285,9 @@ public final class BackgroundRepair {
 
     private void startRepair(WorkKind kind, Replica replica) {
         tailCount += kind == WorkKind.TAIL ? 1 : 0;
-        snapshots.startTransfer(replica);
+        if (!runtime.isDiskFull()) {
+            snapshots.startTransfer(replica);
+        }
         if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {
             repairs.putState(replica, new Repair(kind, replica, runtime.getNowNanos()));
             repairer.startRepair(replica, true, 0, replica.getHighestKnownAccept());

@@ -95,8 +95,12 @@ public final class Acceptor {
         }
         long nextPosition = (isSameBallot ? replica.getLastPosition() : replica.getCommitPosition()) + 1;
         boolean lacksSpace = runtime.isDiskFull() && !accept.usesDiskReserve();
-        if (accept.firstPosition() > nextPosition || lacksSpace) {
+        boolean isDelete = lacksSpace && !accept.entries().isEmpty() && learner.areDeleteOnly(accept.entries());
+        if (accept.firstPosition() > nextPosition || (lacksSpace && !isDelete)) {
             markMissedEntries(replica, accept);
+            if (isDelete) {
+                learner.scheduleDeleteFetch(replica, ballot.getSite());
+            }
             if (!lacksSpace && (isVoteNeeded(replica, accept) || learner.tryAdmitOptionalFetch(replica))) {
                 learner.fetchEntries(replica, ballot.getSite());
             }

@@ -18,8 +18,10 @@ import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.StoredEntries;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Copies committed entries between voters. Any voter can serve them; no ballot is needed to learn what is chosen. */
 public final class Learner {
@@ -46,6 +48,7 @@ public final class Learner {
     private final ReplicaLog replicaLog;
     private final Retention retention;
     private final LongPredicate pacer;
+    private final Predicate<Entry> isDeleteOnly;
 
     /** {@code pacer} decides whether a fetch of so many entries may start, if no request depends on it. */
     public Learner(
@@ -54,7 +57,9 @@ public final class Learner {
             BatchWriter batches,
             ReplicaLog replicaLog,
             Retention retention,
-            LongPredicate pacer) {
+            LongPredicate pacer,
+            Predicate<Entry> isDeleteOnly) {
+        this.isDeleteOnly = isDeleteOnly;
         this.pacer = pacer;
         this.runtime = runtime;
         this.groupMessenger = groupMessenger;
@@ -82,6 +87,24 @@ public final class Learner {
         long entryCount = replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition();
         return runtime.getNowNanos() >= replica.getActivity().nextFetchNanos
                 && (entryCount <= MAX_UNPACED_ENTRIES || pacer.test(entryCount));
+    }
+
+    /** Returns whether {@code entries} store no user data, so that a voter with a full disk takes them. */
+    boolean areDeleteOnly(List<Entry> entries) {
+        return entries.stream().allMatch(isDeleteOnly);
+    }
+
+    /** Fetches a delete that is beyond a gap once it has had time to commit, ahead of the other marked groups. */
+    void scheduleDeleteFetch(Replica replica, int site) {
+        if (replica.hasRows() && tryStartFetch(replica)) {
+            replica.addPin();
+            runtime.timers().scheduleAfter(runtime.intervals().getRetryNanos(), () -> {
+                replica.removePin();
+                if (replica.getMark() != null && groupMessenger.localVoter().findVoters(replica) != null) {
+                    sendFetch(replica, site, Fetch.newBuilder().setIsBackground(true));
+                }
+            });
+        }
     }
 
     /** Returns whether a request for the group may be sent now, and if so holds back others for the retry time. */
@@ -215,6 +238,31 @@ public final class Learner {
     }
 
     public void handleLearn(Replica replica, int site, Learn learn) {
+        applyLearn(
+                replica,
+                site,
+                learn.getIsBackground() && runtime.isDiskFull() ? limitToDeletes(replica, learn) : learn);
+    }
+
+    /** Ends {@code learn} before its first entry that stores user data, unless the group's deletion removes that data. */
+    private Learn limitToDeletes(Replica replica, Learn learn) {
+        long deletionPosition =
+                replica.hasRows() ? learn.getState().getLastDeletion().getLogPosition() : 0;
+        long lastExemptPosition = Math.max(deletionPosition, replica.getCommitPosition());
+        for (int index = 0; index < learn.getEntriesCount(); index++) {
+            long position = learn.getFirstPosition() + index;
+            if (position > lastExemptPosition && !isDeleteOnly.test(learn.getEntries(index))) {
+                return learn.toBuilder()
+                        .clearEntries()
+                        .addAllEntries(learn.getEntriesList().subList(0, index))
+                        .setCommitPosition(position - 1)
+                        .build();
+            }
+        }
+        return learn;
+    }
+
+    private void applyLearn(Replica replica, int site, Learn learn) {
         long commitPosition = replica.getCommitPosition();
         long lastSkipped = learn.getFirstPosition() - 1;
         if (lastSkipped + learn.getEntriesCount() <= commitPosition || batches.isBacklogged()) {

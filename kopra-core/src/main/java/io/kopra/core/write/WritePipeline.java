@@ -14,6 +14,7 @@ import io.kopra.core.execution.CrashSuspicion;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
@@ -282,7 +283,9 @@ public final class WritePipeline {
             WriteQueue queue,
             boolean hasLargePermit,
             List<EvaluationJob.Input> inputs) {
-        boolean hasSpace = !runtime.isDiskFull() && voters.hasWritableMajority(false);
+        // The shard map may use the disk reserve, since adding a node is a remedy for full disks.
+        boolean hasSpace = (!runtime.isDiskFull() && voters.hasWritableMajority(false))
+                || replica.getGroupId().equals(ShardRecords.SYSTEM_GROUP_ID);
         while (!queue.waitingCalls.isEmpty() && inputs.size() < MAX_CALLS_PER_JOB) {
             PendingCall call = queue.waitingCalls.element();
             CommitRequest commit = call.getRequest().getCommit();

@@ -1,0 +1,31 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Mutation;
+import io.kopra.core.model.EffectsCursor;
+import io.kopra.core.proto.Entry;
+
+/** Recognizes the entries that a voter with a full disk takes, although its vote is not needed. */
+public final class DeleteOnlyEntries {
+    /** Above the size of a transaction record with no result. */
+    private static final int MAX_RECORD_BYTES = 256;
+
+    private DeleteOnlyEntries() {}
+
+    /** Returns whether {@code entry} puts only what a delete does: small records, and the before-images of a backup. */
+    public static boolean isDeleteOnly(Entry entry) {
+        for (EffectsCursor cursor = new EffectsCursor(entry.getEffects()); cursor.advanceMutation(); ) {
+            if (cursor.getKind() == Mutation.KindCase.PUT
+                    && !isBookkeepingRow(cursor.getKey(), cursor.getValueBytes())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isBookkeepingRow(ByteString storedKey, int valueBytes) {
+        return RowSpace.BEFORE_IMAGES.containsKey(storedKey)
+                || RowSpace.OUTBOX_REFERENCE_COUNTS.containsKey(storedKey)
+                || (RowSpace.TRANSACTION_IDS.containsKey(storedKey) && valueBytes <= MAX_RECORD_BYTES);
+    }
+}

@@ -157,6 +157,18 @@ public final class SnapshotReceiver {
         return null;
     }
 
+    /** Deletes what a transfer may have stored at a site that is no longer full, also before a restart. */
+    public void dropPartialRows(Replica replica) {
+        // A shard copy or a resync may be storing rows for a later placement.
+        if (!replica.hasRows()
+                && !replica.needsRows()
+                && localVoter.findVoters(replica) != null
+                && localVoter.topology().isDiskVerified()
+                && findTransfer(replica) == null) {
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+        }
+    }
+
     private void removeTransfer(Replica replica, Transfer transfer) {
         largeTransferCount -= transfer.isLarge ? 1 : 0;
         bufferedBytes -= transfer.bufferedBytes;

@@ -45,6 +45,9 @@ public final class LeaseHolder {
     private static final int MAX_SPARE_CHANGES_PER_STEP = 64;
 
     private static final class Grantor {
+        /** The duration of the latest grant, or 0. */
+        long grantNanos;
+
         long cursor;
         long readerCursor;
         /** The substituted sites whose groups {@link #readerCursor} covers. */
@@ -334,6 +337,9 @@ public final class LeaseHolder {
         }
         grantor.nextRequestNanos = 0;
         peerRecords.advanceCursor(peer.getMemberId(), grantor.cursor);
+        if (reply.getGrantNanos() > 0) {
+            grantor.grantNanos = reply.getGrantNanos();
+        }
         long usableUntilNanos = reply.getSentNanos() + runtime.intervals().subtractDriftMargin(reply.getGrantNanos());
         if (reply.getGrantNanos() > 0 && usableUntilNanos > grantor.usableUntilNanos) {
             grantor.requestedNanos = reply.getSentNanos();
@@ -348,6 +354,13 @@ public final class LeaseHolder {
         if (reply.getHasMore()) {
             requestLease(peer);
         }
+    }
+
+    /** Returns whether each peer has granted to this process, most recently for at most {@code maxGrantNanos}. */
+    boolean areLatestGrantsWithin(long maxGrantNanos) {
+        return topology.getPeers().stream()
+                .mapToLong(peer -> getGrantor(peer).grantNanos)
+                .allMatch(grantNanos -> grantNanos > 0 && grantNanos <= maxGrantNanos);
     }
 
     private Grantor getGrantor(Peer peer) {

@@ -120,6 +120,16 @@ public final class PeerRecords {
         saveChanges();
     }
 
+    /** Returns the longest duration of a lease that may still be in use. */
+    public long getMaxLeaseNanos() {
+        return identity.getMaxLeaseNanos();
+    }
+
+    void lowerMaxLeaseNanos(long maxLeaseNanos) {
+        identity = identity.toBuilder().setMaxLeaseNanos(maxLeaseNanos).build();
+        isChanged = true;
+    }
+
     public void saveChanges() {
         if (!isChanged) {
             return;

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The membership roles of a running node, and the dispatch of messages, maps and ticks to them. */
@@ -67,7 +68,7 @@ public final class Membership {
     /** Null unless this node has yet to verify its disk. */
     private @Nullable Resync resync;
 
-    /** {@code maxLeaseNanos} is the longest lease that this member has ever granted. */
+    /** {@code maxLeaseNanos} returns the longest duration of a lease that may still be in use. */
     public Membership(
             NodeRuntime runtime,
             Topology topology,
@@ -83,7 +84,7 @@ public final class Membership {
             ChangeLog changeLog,
             BulkPacer bulkPacer,
             RecoveredState recovered,
-            long maxLeaseNanos) {
+            LongSupplier maxLeaseNanos) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;

@@ -27,6 +27,7 @@ import io.kopra.core.coordinator.BacklogReader;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.LeaseGrantor;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.coordinator.LongestLease;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.coordinator.Takeovers;
@@ -62,6 +63,7 @@ import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.scrub.UploadCollector;
+import io.kopra.core.transaction.DeleteOnlyEntries;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.wire.Accept;
@@ -103,6 +105,7 @@ final class Roles {
     final OutboxDispatcher outboxes;
 
     private final BeforeImageCollector beforeImageCollector;
+    private final LongestLease longestLease;
     private final ClusterClocks clocks;
     private final Takeovers takeovers;
     private final Retention retention;
@@ -174,6 +177,7 @@ final class Roles {
                 clocks,
                 peerRecords,
                 backlog);
+        longestLease = new LongestLease(runtime, clocks, leases, peerRecords);
         loadMonitor = new LoadMonitor(runtime, topology, messenger, batches::getSyncWaitNanos);
         shedding = new ShardShedding(runtime, topology, loadMonitor, leases, terms, localVoter.incarnation() > 1);
         takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor, shedding);
@@ -187,7 +191,8 @@ final class Roles {
                 batches,
                 replicaLog,
                 retention,
-                entryCount -> pacer.tryChargeFetch(runtime.getNowNanos(), entryCount));
+                entryCount -> pacer.tryChargeFetch(runtime.getNowNanos(), entryCount),
+                DeleteOnlyEntries::isDeleteOnly);
         VoteSender votes = new VoteSender(localVoter, messenger, batches, changeLog, grantor);
         batchFollower = new BatchFollower(runtime, localVoter, messenger, batches, replicas, votes, retention);
         acceptor = new Acceptor(
@@ -238,6 +243,7 @@ final class Roles {
         overdueCheck = new OverdueCheck(runtime, replicas);
 
         recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
+        recovered.dirtyReplicas().stream().filter(Replica::mayHaveUnneededRows).forEach(replicas::markChanged);
 
         scrubber = new Scrubber(
                 runtime,
@@ -404,6 +410,9 @@ final class Roles {
             snapshotReceiver.advanceTransfer(replica);
             backgroundRepair.advanceRepair(replica);
         }
+        if (replica.mayHaveUnneededRows()) {
+            snapshotReceiver.dropPartialRows(replica);
+        }
         advanceOutbox(replica);
         watches.advanceWatches(replica);
         deadLetters.updateCount(replica);
@@ -439,6 +448,7 @@ final class Roles {
         boolean hasSentHeartbeats = detector.runTick();
         changeLog.settleAccepts();
         grantor.expireGrants();
+        longestLease.runTick();
         shedding.runTick(hasSentHeartbeats);
         if (hasSentHeartbeats) {
             clocks.sendProbes();

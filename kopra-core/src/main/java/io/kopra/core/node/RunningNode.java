@@ -133,7 +133,7 @@ final class RunningNode implements Membership.Host {
                 roles.changeLog,
                 roles.bulkPacer,
                 recovered,
-                nodeRecord.getMaxLeaseNanos());
+                peerRecords::getMaxLeaseNanos);
         rollbackGuard = new RollbackGuard(
                 runtime,
                 topology,

@@ -66,6 +66,9 @@ public final class Replica {
     GroupState state = GroupState.getDefaultInstance();
     boolean hasRows = true;
 
+    /** The replica has needed rows since it last dropped or installed any, so the store may have chunks of a snapshot. */
+    private boolean mayHavePartialRows;
+
     @Nullable
     Mark mark;
 
@@ -200,6 +203,11 @@ public final class Replica {
     /** Returns whether a change of the row sites is not stable yet. New ones may then lack rows, and demoted ones keep theirs. */
     public boolean isChangingRowSites() {
         return placement.getReplicaChangePosition() > Math.max(1, stablePosition);
+    }
+
+    /** Returns whether the store may have chunks of a snapshot that this site no longer needs. */
+    public boolean mayHaveUnneededRows() {
+        return mayHavePartialRows && !hasRows && !needsRows();
     }
 
     public boolean hasTail() {
@@ -441,6 +449,7 @@ public final class Replica {
         }
         if (record.getDropsRows()) {
             hasRows = false;
+            mayHavePartialRows = false;
             effector.applyEffects(this, DELETE_ALL_ROWS);
         }
         for (int index = 0; index < record.getSnapshotEffectsCount(); index++) {
@@ -505,6 +514,7 @@ public final class Replica {
         latestPlacement = hasTail() && heapEntries != null
                 ? Placements.internPlacement(getEntry(lastPosition).getState().getPlacement())
                 : placement;
+        mayHavePartialRows = !hasRows && (mayHavePartialRows || needsRows());
         earlierWorkKinds |= workKinds;
         workKinds = computeWorkKinds();
     }

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +98,7 @@ public final class CopySource {
     private final ShardTerms terms;
     private final MembershipSender sender;
     private final ReplyQueue replies;
-    private final long maxLeaseNanos;
+    private final LongSupplier maxLeaseNanos;
     private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
     private final HeaderCheckpoints checkpoints;
     private final ResyncSummaries summaries;
@@ -111,7 +112,7 @@ public final class CopySource {
             ShardTerms terms,
             MembershipSender sender,
             ReplyQueue replies,
-            long maxLeaseNanos,
+            LongSupplier maxLeaseNanos,
             Supplier<ResyncSummary.Builder> summaryFactory) {
         this.runtime = runtime;
         this.topology = topology;
@@ -174,7 +175,7 @@ public final class CopySource {
                 }
             }
             CopyReply.Builder reply = createReply(request)
-                    .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos)
+                    .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos.getAsLong())
                             .setIsDiskVerified(isDiskVerified)
                             .setTerms(terms.getTable()));
             if (isDurable) {

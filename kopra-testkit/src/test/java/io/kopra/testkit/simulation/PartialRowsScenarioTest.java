@@ -1,0 +1,71 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.core.environment.ReadMode;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.testkit.simulation.workload.Action;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The rows of a snapshot that was never finished. */
+class PartialRowsScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @Test
+    void demotionAfterARestartDropsThePartialRows() {
+        for (int index = 0; index < 8; index++) {
+            Action action = script.testbed.registry().createAction(null, List.of(), List.of(), 30_000, 0);
+            script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
+        }
+        Runnable _ = script.dropMessages(
+                sent -> !sent.message().getSnapshotRequest().getStartKey().isEmpty());
+        setFullSites("a", "b", "c", "d");
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restart = script.getMachine(D).killProcess();
+        setFullSites("a", "b", "c");
+        Runnable _ = script.dropMessages(sent -> sent.message().hasSnapshotRequest());
+
+        restart.run();
+        script.auditCluster();
+
+        assertThat(script.sentMessages)
+                .anyMatch(
+                        sent -> !sent.message().getSnapshotChunk().getNextKey().isEmpty());
+        assertThat(listStoredKeys(D)).isEmpty();
+        assertThat(listStoredKeys(A)).isNotEmpty();
+    }
+
+    private List<ByteString> listStoredKeys(int site) {
+        int shardCount = script.cluster.getMembership().getLatestMap().getShardsCount();
+        ByteString groupKey = StoreKeys.createGroupKey(Shards.computeShard(GROUP_ID, shardCount), GROUP_ID);
+        List<ByteString> keys = new ArrayList<>();
+        try (StoreSnapshot snapshot = script.getHardware(site).store.acquireSnapshot()) {
+            snapshot.scanRows(
+                    groupKey,
+                    ByteString.EMPTY,
+                    StoreKeys.GROUP_END,
+                    false,
+                    ReadMode.BLOCKING,
+                    (key, _) -> keys.add(key));
+        }
+        return keys;
+    }
+
+    private void setFullSites(String... sites) {
+        CommitRequest.Builder commit =
+                script.testbed.client().createCommit(script.testbed.registry().allocateId());
+        commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of(sites));
+        script.awaitSuccesses(List.of(script.execute(
+                A, script.createRequest(GROUP_ID).setCommit(commit).build())));
+    }
+}

@@ -34,6 +34,7 @@ Echoing the run id in each kind of reply was the alternative. It needs a field a
 
 ## Tests
 
-`LateResponseScenarioTest` has the forwarded call, and a late grant that only `receiver_run_id` stops. The simulator's fault `REPEATED_INCARNATION` and its check
+`LateResponseScenarioTest` has the forwarded call, and a late grant that only `receiver_run_id` stops. The second at first passed without the fix: a holder that
+acknowledges no reply gets no grant. The simulator's fault `REPEATED_INCARNATION` and its check
 `request id` fail 56 of seeds 1 to 600 on the old code, first seed 10, for forwarded calls and position queries. No earlier fault rolled back a whole
 process that had forwarded calls unseen. On real processes, the original schedule gave only right answers.

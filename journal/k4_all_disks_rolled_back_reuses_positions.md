@@ -41,3 +41,4 @@ A node's first incarnation requires no jump, since all nodes of a new cluster la
 
 `JumpScenarioTest` restores all disks, with and without proofs, and a majority beside a running minority. It also restarts the nodes before the jump, and requires that a minority's
 reboot and a restart of all processes cause none. `MapEditorTest` jumps twice from one map. The original reproduction passes on real processes, with and without a reboot.
+One real site that was forced to start from the same copy twice, 16 s apart, reached offsets 16 million apart.

@@ -34,7 +34,7 @@ A commit that was evaluated before a jump also keeps its earlier position.
 ## Two related leads
 
 **A ballot reused at term 0,** after a shard has moved away and back. The member has then forgotten its ballots, and has the same incarnation. `ShardCopier.finishCopy` starts a new term after every copy, which was added to save
-elections and also closes this. `ReturningShardScenarioTest` now requires it.
+elections and also closes this. `ReturningShardScenarioTest` now requires it. Its first version also passed without that term, because a takeover during the move had started one.
 
 **Terms that are too low after a rollback.** `ShardTerms.mergeTerms` ignored a shard of which the node is the former voter. Its resync therefore did not restore that shard's terms, although a joining member
 may copy them from a majority in which only this node had promised them. It now merges the terms of every shard that the node stores. `ShardTermsTest` fails without that; no schedule was built for the lost commit.

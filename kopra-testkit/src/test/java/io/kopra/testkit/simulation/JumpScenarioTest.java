@@ -19,6 +19,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.ArrayList;
@@ -79,6 +80,18 @@ class JumpScenarioTest {
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
                 .extracting(Shard::getRecoveryCount)
                 .containsOnly(1);
+    }
+
+    @Test
+    void positionsOfOneSiteJumpAfterARebootButNotAfterARestart() {
+        ScriptedCluster oneSite = new ScriptedCluster(Timing.DEFAULT, List.of(1));
+        oneSite.cluster.startNodes();
+        oneSite.commitWrite(A);
+
+        oneSite.getMachine(A).killProcess().run();
+        assertThat(oneSite.commitWrite(A)).isEqualTo(2);
+        oneSite.getMachine(A).cutPower().run();
+        assertThat(oneSite.commitWrite(A)).isGreaterThan(Positions.MIN_JUMP);
     }
 
     @Test

@@ -37,7 +37,7 @@ class LateResponseScenarioTest {
                 .findFirst()
                 .orElseThrow();
         script.createGroups(List.of(groupId));
-        holdFrames(NodeMessage.KindCase.FORWARDED_RESPONSE);
+        recordFrames(NodeMessage.KindCase.FORWARDED_RESPONSE);
 
         repeatIncarnation(neighbor::equals, () -> script.submit(A, script.createRead(groupId)));
         neighbor.getHardware().pause.addHold();
@@ -50,14 +50,18 @@ class LateResponseScenarioTest {
     @Test
     void grantOfAPeerIsNotUsedByTheNextProcess() {
         Machine peer = script.getMachine(B);
-        holdFrames(NodeMessage.KindCase.LEASE_REPLY);
+        recordFrames(NodeMessage.KindCase.LEASE_REPLY);
         repeatIncarnation(peer::equals, () -> {});
         // The request times of the erased process are in the future if the clock now has a lower origin.
+        lateFrames.removeIf(frame -> frame.getNodeMessages(0).getLeaseReply().getGrantNanos() == 0);
         lateFrames.replaceAll(LateResponseScenarioTest::postponeGrants);
 
         deliverLateFrames();
 
-        assertThat(getStatus().getPeersList()).isNotEmpty().noneMatch(PeerStatus::getHasGrant);
+        assertThat(getStatus().getPeersList())
+                .filteredOn(status -> status.getNodeName().equals(peer.getName()))
+                .extracting(PeerStatus::getHasGrant)
+                .containsExactly(false);
     }
 
     /** Runs {@code action} in a process that reaches only {@code isReached}, which its successor does not hear from. */
@@ -95,7 +99,7 @@ class LateResponseScenarioTest {
         lateFrames.retainAll(erasedRunFrames);
     }
 
-    private void holdFrames(NodeMessage.KindCase kind) {
+    private void recordFrames(NodeMessage.KindCase kind) {
         script.addRule(transmission -> {
             if (transmission.getReceiver().equals(victim) && transmission.containsNodeMessage(kind)) {
                 Frame frame = transmission.getFrame();
@@ -105,7 +109,6 @@ class LateResponseScenarioTest {
                                 .filter(message -> message.getKindCase() == kind)
                                 .toList())
                         .build());
-                transmission.dropNodeMessages(kind);
             }
         });
     }

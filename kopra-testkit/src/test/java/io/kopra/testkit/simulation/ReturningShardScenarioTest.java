@@ -5,6 +5,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.wire.Accept;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
@@ -18,6 +19,18 @@ class ReturningShardScenarioTest {
     void memberProposesOnlyInANewTermOnceItsShardHasReturned() {
         List<String> groupIds = ScriptedCluster.listGroupIds(12);
         script.createGroups(groupIds);
+        // The terms of a takeover during the move would hide a return to term 0.
+        Runnable healLeases = script.dropTakeovers();
+        Runnable healCopies = script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(message -> message.getMembership().getCopyReply().hasHeaderPage())
+                    .forEach(message -> message.getMembershipBuilder()
+                            .getCopyReplyBuilder()
+                            .getHeaderPageBuilder()
+                            .clearTerms());
+            transmission.replaceFrame(frame.build());
+        });
         Machine other = script.cluster.addMachine(A);
         script.changeMembership(A, MembershipChange.newBuilder().setAdd(other.createMember()));
         script.awaitSettledMembers();
@@ -38,6 +51,7 @@ class ReturningShardScenarioTest {
                         .filter(ballot -> ballot.getMemberId() == 1))
                 .isNotEmpty()
                 .allMatch(ballot -> ballot.getTerm() > 0);
+        List.of(healLeases, healCopies).forEach(Runnable::run);
         script.auditCluster();
     }
 }

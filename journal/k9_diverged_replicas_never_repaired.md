@@ -29,7 +29,7 @@ A [snapshot](k3_snapshot_with_disk_proof_loses_commit.md) can still fork a group
 
 - If all full replicas answer and no checksum has a majority, the leader's rows are kept, since current reads return those. The other replica's own commits are lost.
 - Findings are stored, and no rows are discarded before that is durable. An unrepaired one is a problem in `status` until an equal comparison.
-- After each rebuild of a lost voter, its peers compare all groups, at the pace of the rebuild. No message says that a fork is possible: each that I tried could be lost with the rebuilt node's memory. That costs one more read of the rows for each rebuild.
+- After each rebuild of a lost voter, its peers compare all groups, at the pace of the rebuild. No message says that a fork is possible: each that I considered could be lost with the rebuilt node's memory. That costs one more read of the rows for each rebuild.
 
 The tests showed two things. After a fork both sites may lead, and each rejected the other's rows, which would have discarded both copies; the lower site now wins. And if the shorter log has the higher ballot, nothing
 brought the replicas to one position, so they were never compared; the replica that is behind now fetches from the asker.

@@ -67,4 +67,9 @@ public final class WriteWindow {
     public boolean isFull(int groupCount) {
         return groupCount >= maxGroups;
     }
+
+    /** Deliveries may be delayed, so they leave half of the window to clients' writes. */
+    public boolean isFullForDeliveries(int groupCount) {
+        return isFull(2 * groupCount);
+    }
 }

@@ -1,6 +1,5 @@
 package io.kopra.core.queue;
 
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.MessageSequence;
@@ -18,9 +17,6 @@ final class DeliveryStream {
     private static final int INITIAL_WINDOW_MESSAGES = 32;
     private static final int MAX_WINDOW_MESSAGES = 1_024;
     private static final long MAX_WINDOW_BYTES = 2 << 20;
-
-    /** A handler may be slow only once, as while it initializes, so one timeout is not enough to make a dead letter. */
-    private static final int MAX_HANDLER_TIMEOUTS = 3;
 
     private final String receiverGroupId;
     private final ArrayDeque<MessageSequence> unacknowledgedSequences = new ArrayDeque<>(1);
@@ -41,8 +37,6 @@ final class DeliveryStream {
     private boolean isFailed;
     private int consecutiveFailureCount;
     private long oldestEnqueuedMillis;
-    private MessageSequence timedOutSequence = OutboxKeys.NO_SEQUENCE;
-    private int timeoutCount;
 
     /** Whether the stream waits for a read of payloads, or is part of one. */
     boolean isReading;
@@ -116,9 +110,7 @@ final class DeliveryStream {
                 .setExpansionBytes(payload.expansionBytes())
                 .setAuthority(payload.message().getAuthority())
                 .setIsBroadcast(payload.isBroadcast())
-                .setIsRedelivery(isInherited || !OutboxKeys.isBefore(attemptedSequence, payload.sequence()))
-                .setHasTimedOut(timeoutCount >= MAX_HANDLER_TIMEOUTS
-                        && payload.sequence().equals(timedOutSequence));
+                .setIsRedelivery(isInherited || !OutboxKeys.isBefore(attemptedSequence, payload.sequence()));
         if (!unacknowledgedSequences.isEmpty()) {
             delivery.setPredecessor(unacknowledgedSequences.getLast());
         }
@@ -132,10 +124,6 @@ final class DeliveryStream {
     void finishDelivery(Payload payload, Response response, Consumer<MessageSequence> onAcknowledged) {
         outstandingCallCount--;
         outstandingBytes -= payload.sizeBytes();
-        if (response.getError().getCode() == ErrorCode.PROCEDURE_TIMEOUT) {
-            timeoutCount = payload.sequence().equals(timedOutSequence) ? timeoutCount + 1 : 1;
-            timedOutSequence = payload.sequence();
-        }
         if (response.hasError()) {
             isFailed = true;
             return;

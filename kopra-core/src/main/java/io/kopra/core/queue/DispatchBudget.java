@@ -1,14 +1,22 @@
 package io.kopra.core.queue;
 
+import io.kopra.api.proto.OverloadScope;
+import io.kopra.api.proto.Response;
+
 /**
  * The memory that all senders of a node share. One sender, and all receivers that have failed, each get only a part of
- * it, so that neither can delay the rest.
+ * it, so that neither can delay the rest. The deliveries in flight also have a congestion window, so that a backlog
+ * does not keep overloaded nodes busy with refusals.
  */
 final class DispatchBudget {
     /** A listing may read a message of any size, and create a stream for each of 20,000 receivers. */
     private static final long BYTES_PER_LISTING = 8 << 20;
 
     private static final int MIN_LISTINGS = 2;
+
+    private static final int MIN_WINDOW_DELIVERIES = 64;
+    private static final int INITIAL_WINDOW_DELIVERIES = 4_096;
+    private static final double WINDOW_GROWTH_PER_RESPONSE = 0.125;
 
     private final long maxBytes;
     private final int maxStreamCount;
@@ -23,6 +31,11 @@ final class DispatchBudget {
 
     int streamCount;
     int runningListingCount;
+    /** The streams whose payloads are being read. Each counts as one delivery in flight. */
+    int readingStreamCount;
+
+    private int deliveryCount;
+    private double windowDeliveries = INITIAL_WINDOW_DELIVERIES;
 
     DispatchBudget(long maxBytes, int maxStreamCount) {
         this.maxBytes = maxBytes;
@@ -30,7 +43,33 @@ final class DispatchBudget {
     }
 
     boolean canStartRead() {
-        return usedBytes < maxBytes && runningListingCount < Math.max(MIN_LISTINGS, maxBytes / BYTES_PER_LISTING);
+        return usedBytes < maxBytes
+                && countFreeDeliveries() > 0
+                && runningListingCount < Math.max(MIN_LISTINGS, maxBytes / BYTES_PER_LISTING);
+    }
+
+    int countFreeDeliveries() {
+        return (int) windowDeliveries - deliveryCount - readingStreamCount;
+    }
+
+    void startDelivery() {
+        deliveryCount++;
+    }
+
+    /** A refusal by an overloaded node shrinks the window to the other deliveries in flight. Other responses widen it. */
+    void finishDelivery(Response response) {
+        deliveryCount--;
+        OverloadScope scope = response.getError().getOverloadScope();
+        if (scope == OverloadScope.OVERLOAD_SCOPE_NODE || scope == OverloadScope.OVERLOAD_SCOPE_REMOTE_NODE) {
+            windowDeliveries = Math.max(MIN_WINDOW_DELIVERIES, Math.min(windowDeliveries - 1, deliveryCount));
+        } else if (windowDeliveries < Math.max(INITIAL_WINDOW_DELIVERIES, 2 * deliveryCount)) {
+            windowDeliveries += WINDOW_GROWTH_PER_RESPONSE;
+        }
+    }
+
+    /** Called when no outbox is left, so that an earlier overload does not slow the next broadcast. */
+    void resetWindow() {
+        windowDeliveries = INITIAL_WINDOW_DELIVERIES;
     }
 
     boolean canKeepInitialEffects() {

@@ -90,6 +90,9 @@ public final class OutboxDispatcher {
     void closeSender(Sender sender) {
         if (senders.remove(sender.getGroupId(), sender)) {
             sender.close();
+            if (senders.isEmpty()) {
+                budget.resetWindow();
+            }
         }
     }
 

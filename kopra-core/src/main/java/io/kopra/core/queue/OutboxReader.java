@@ -1,6 +1,7 @@
 package io.kopra.core.queue;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.kopra.api.EncodedFields;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.RowReader;
@@ -11,6 +12,7 @@ import io.kopra.api.proto.Scan;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.EncodedOutboxMessage;
+import io.kopra.core.proto.EncodedQueueMessage;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.transaction.OutboxKeys;
 import io.kopra.core.transaction.RowSpace;
@@ -32,7 +34,7 @@ final class OutboxReader {
     private static final int MAX_LISTED_MESSAGES = 1_000;
     private static final int MAX_LISTED_RECEIVERS = 10_000;
 
-    /** A message without its payload. */
+    /** A message without its payload. {@code sizeBytes} is at least that of its {@link Payload}. */
     record Envelope(MessageSequence sequence, List<String> receiverGroupIds, int sizeBytes, long enqueuedMillis) {}
 
     /** Has every message of the requested range through {@code endSequence}. */
@@ -127,10 +129,15 @@ final class OutboxReader {
     }
 
     static Envelope createEnvelope(MessageSequence sequence, EncodedOutboxMessage message, int messageBytes) {
+        List<String> receiverGroupIds = List.copyOf(message.getMessage().getReceiverGroupIdsList());
+        int receiverBytes = receiverGroupIds.stream()
+                .mapToInt(id ->
+                        CodedOutputStream.computeStringSize(EncodedQueueMessage.RECEIVER_GROUP_IDS_FIELD_NUMBER, id))
+                .sum();
         return new Envelope(
                 sequence,
-                List.copyOf(message.getMessage().getReceiverGroupIdsList()),
-                messageBytes + DELIVERY_OVERHEAD_BYTES,
+                receiverGroupIds,
+                messageBytes - receiverBytes + DELIVERY_OVERHEAD_BYTES,
                 message.getEnqueuedMillis());
     }
 

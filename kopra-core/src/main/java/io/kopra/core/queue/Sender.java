@@ -3,6 +3,7 @@ package io.kopra.core.queue;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.DeliveryReceipt;
 import io.kopra.core.proto.GroupState;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sender {
     static final int CALL_TIMEOUT_MILLIS = 5_000;
+
+    /** A delivery's timeout allows for a link of 1 MB/s. */
+    private static final int BYTES_PER_MILLISECOND = 1_000;
+
+    /** A payload of this size is sent again only after a probe has shown that its receiver lacks it. */
+    private static final int MIN_PROBED_BYTES = 64 << 10;
 
     private static final long MIN_BACKOFF_NANOS = 20_000_000;
     private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
@@ -68,6 +75,7 @@ final class Sender {
     private long oldestEvictedMillis = Long.MAX_VALUE;
     private int largestMessageBytes;
     private long outstandingBytes;
+    private int readingStreamCount;
     private boolean isQueryRunning;
     private boolean wasLastQueryListing;
     private boolean isPollScheduled;
@@ -249,10 +257,13 @@ final class Sender {
         wasLastQueryListing = false;
         List<DeliveryStream> readStreams = new ArrayList<>();
         List<PayloadRequest> requests = new ArrayList<>();
-        while (!readableStreams.isEmpty() && readStreams.size() < MAX_STREAMS_PER_READ) {
+        int maxStreamCount = Math.min(MAX_STREAMS_PER_READ, budget.countFreeDeliveries());
+        while (!readableStreams.isEmpty() && readStreams.size() < maxStreamCount) {
             readStreams.add(readableStreams.remove());
             requests.add(readStreams.getLast().createRequest());
         }
+        readingStreamCount = readStreams.size();
+        budget.readingStreamCount += readingStreamCount;
         queryOutbox(reader -> reader.readPayloads(requests), pages -> {
             readStreams.subList(pages.size(), readStreams.size()).reversed().forEach(readableStreams::addFirst);
             for (int index = 0; index < pages.size() && !isClosed; index++) {
@@ -283,6 +294,8 @@ final class Sender {
 
     private void finishQuery(long reservedBytes) {
         isQueryRunning = false;
+        budget.readingStreamCount -= readingStreamCount;
+        readingStreamCount = 0;
         budget.runningListingCount -= wasLastQueryListing ? 1 : 0;
         releaseBytes(reservedBytes);
     }
@@ -310,12 +323,15 @@ final class Sender {
         Call call = Call.newBuilder()
                 .setRequest(Request.newBuilder()
                         .setGroupId(stream.getReceiverGroupId())
-                        .setTimeoutMillis(CALL_TIMEOUT_MILLIS))
+                        .setTimeoutMillis(CALL_TIMEOUT_MILLIS + payload.sizeBytes() / BYTES_PER_MILLISECOND))
                 .setIsPrivileged(true)
                 .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload))
                         .setGeneration(generation))
                 .build();
-        host.submitCall(call, response -> {
+        budget.startDelivery();
+        boolean isProbed = stream.getConsecutiveFailureCount() > 0 && payload.sizeBytes() >= MIN_PROBED_BYTES;
+        submitDelivery(call, isProbed, response -> {
+            budget.finishDelivery(response);
             outstandingBytes -= payload.sizeBytes();
             releaseBytes(payload.sizeBytes());
             if (isClosed) {
@@ -333,6 +349,24 @@ final class Sender {
                             .setSequence(sequence)
                             .build()));
             advanceStream(stream);
+        });
+    }
+
+    /** A copy that outlasts every timeout on a slow link is still applied, and the probe of a later attempt finds that. */
+    private void submitDelivery(Call call, boolean isProbed, Consumer<Response> onResponse) {
+        if (!isProbed) {
+            host.submitCall(call, onResponse);
+            return;
+        }
+        Call.Builder probe = call.toBuilder();
+        probe.getRequestBuilder().setTimeoutMillis(CALL_TIMEOUT_MILLIS);
+        probe.getDeliveryBuilder().clearMessage().clearExpansionBytes();
+        host.submitCall(probe.build(), response -> {
+            if (response.getError().getCode() == ErrorCode.CONDITION_FAILED && !isClosed) {
+                host.submitCall(call, onResponse);
+            } else {
+                onResponse.accept(response);
+            }
         });
     }
 

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluator {
     private static final RequestError RECEIVER_DELETED =
             KopraException.createError(ErrorCode.CONDITION_FAILED, "The receiving group is deleted");
-    private static final RequestError HANDLER_TIMED_OUT =
-            KopraException.createError(ErrorCode.PROCEDURE_TIMEOUT, "The message's handler timed out repeatedly");
 
     private static final Response DELETION_UNFINISHED = Response.newBuilder()
             .setError(KopraException.createError(
@@ -246,6 +244,11 @@ public final class Evaluator {
         if (!OutboxKeys.isBefore(mark, delivery.getSequence())) {
             return new Evaluation.Answer(createResponse(context.getClientPosition()));
         }
+        if (!delivery.hasMessage()) {
+            return createAnswer(
+                    context,
+                    KopraException.createError(ErrorCode.CONDITION_FAILED, "The message has not been applied"));
+        }
         if (OutboxKeys.isBefore(mark, delivery.getPredecessor())) {
             return createAnswer(
                     context,
@@ -254,12 +257,7 @@ public final class Evaluator {
         String groupId = call.getRequest().getGroupId();
         QueueMessage message = StoredMessages.parseMessage(
                 QueueMessage.parser(), delivery.getMessage().toByteString());
-        RequestError error = refusal;
-        if (context.state().getIsDeleted()) {
-            error = RECEIVER_DELETED;
-        } else if (delivery.getHasTimedOut()) {
-            error = HANDLER_TIMED_OUT;
-        }
+        RequestError error = context.state().getIsDeleted() ? RECEIVER_DELETED : refusal;
         if (error == null) {
             try {
                 actionExecutor.executeMessage(message, groupId, delivery.getAuthority(), entry);

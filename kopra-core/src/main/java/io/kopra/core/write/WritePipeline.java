@@ -18,10 +18,12 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
+import io.kopra.core.paxos.WriteWindow;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.queue.HandlerTimeouts;
 import io.kopra.core.queue.OutboxDispatcher;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.ActiveGroups;
@@ -72,6 +74,7 @@ public final class WritePipeline {
     private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
     private final LargeWrites largeWrites;
     private final CrashSuspicion crashSuspicion;
+    private final HandlerTimeouts handlerTimeouts = new HandlerTimeouts();
     private final LoadSampler conflictSampler = new LoadSampler();
 
     public WritePipeline(
@@ -114,7 +117,10 @@ public final class WritePipeline {
         }
         WriteQueue queue = queues.findState(replica);
         if (queue == null) {
-            if (replicator.getWriteWindow().isFull(queues.getGroupCount())) {
+            WriteWindow window = replicator.getWriteWindow();
+            if (call.getCall().hasDelivery()
+                    ? window.isFullForDeliveries(queues.getGroupCount())
+                    : window.isFull(queues.getGroupCount())) {
                 runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
                 call.refuseForNodeOverload("The voters cannot keep up with this leader's writes");
                 return;
@@ -303,7 +309,7 @@ public final class WritePipeline {
             } else if (setsPlacement) {
                 return takePlacementInput(replica, voters, call, inputs);
             } else if (hasSpace || Evaluator.isDeleteOnly(call.getCall())) {
-                addInput(inputs, call, null);
+                addInput(inputs, call, handlerTimeouts.findRefusal(call.getCall()));
                 if (queue.turns != null && !commit.hasBasePosition()) {
                     queue.turns.recordOtherWrite();
                 }
@@ -398,6 +404,8 @@ public final class WritePipeline {
             call.enterStage(CallStage.REPLICATING);
             if (response.getError().getCode() == ErrorCode.STALE_POSITION) {
                 conflictSampler.countRequest(replica.getGroupId());
+            } else if (response.getError().getCode() == ErrorCode.PROCEDURE_TIMEOUT) {
+                handlerTimeouts.recordTimeout(call.getCall());
             }
             if (entry != null || !tryAwaitTurn(queue, call, response, position)) {
                 queue.replies.add(new WriteQueue.Reply(call, response, position, entry != null));
@@ -478,6 +486,7 @@ public final class WritePipeline {
             call.refuseForNodeOverload("The write made no progress on the leader for %d ms"
                     .formatted(EvaluationTimer.STALL_FACTOR * timeout.toMillis()));
         } else {
+            handlerTimeouts.recordTimeout(call.getCall());
             call.sendError(
                     ErrorCode.PROCEDURE_TIMEOUT, "The procedure ran for over %d ms".formatted(timeout.toMillis()));
         }

@@ -34,6 +34,14 @@ class WriteWindowTest {
         assertThat(window.isFull(GROUP_COUNT)).isFalse();
     }
 
+    @Test
+    void leavesHalfOfAShrunkenWindowToClients() {
+        runTicks(1, 400);
+
+        assertThat(window.isFullForDeliveries(GROUP_COUNT / 2)).isTrue();
+        assertThat(window.isFull(GROUP_COUNT / 2)).isFalse();
+    }
+
     private void runTicks(int tickCount, long delayMillis) {
         for (int tick = 0; tick < tickCount; tick++) {
             window.recordDelay(MILLISECONDS.toNanos(delayMillis), GROUP_COUNT);

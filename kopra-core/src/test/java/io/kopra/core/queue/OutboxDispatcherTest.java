@@ -162,13 +162,45 @@ class OutboxDispatcherTest {
         assertThat(network.getGroup(RECEIVER_ID).state.getDeadLetterCount()).isZero();
     }
 
-    @Test
-    void makesDeadLetterOfMessageWhoseHandlerKeepsTimingOut() {
-        network.receiverErrors = groupId -> groupId.equals(RECEIVER_ID) ? ErrorCode.PROCEDURE_TIMEOUT : null;
-        network.sendMessage("slow", List.of(RECEIVER_ID));
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 20_000})
+    void sendsALargeMessageOnceOverASlowLink(long nanosPerByte) {
+        network.nanosPerByte = nanosPerByte;
+        ConditionalWriteBuilder write = new ConditionalWriteBuilder();
+        ByteString value = ByteString.copyFrom(new byte[1_000_000]);
+        IntStream.range(0, 8).forEach(index -> write.putValue(Key.fromElements(index), value));
+        QueueMessage.Builder message =
+                QueueMessage.newBuilder().addReceiverGroupIds(RECEIVER_ID).setConditionalWrite(write.build());
+        network.commitCall(createCall(
+                SENDER_ID, createCommit().setWrites(Writes.newBuilder().addMessages(message))));
+        network.sendMessage("small", List.of(RECEIVER_ID));
+        network.runForMillis(200_000);
+
+        assertThat(network.listApplied(RECEIVER_ID)).containsExactly("small");
+        assertThat(network.sentBytes).isLessThan(9_000_000);
         assertDrained();
-        assertThat(network.deliveryCount).isEqualTo(4);
-        assertThat(listDeadLetterCodes(RECEIVER_ID)).containsExactly(ErrorCode.PROCEDURE_TIMEOUT);
+    }
+
+    @Test
+    void sendsALargeMessageAgainThatItsReceiverLacks() {
+        network.receiverErrors = _ -> ErrorCode.NO_MAJORITY;
+        network.sendMessage("large" + " ".repeat(100_000), List.of(RECEIVER_ID));
+        network.runForMillis(2_000);
+        network.receiverErrors = _ -> null;
+
+        assertDrained();
+        assertThat(network.listApplied(RECEIVER_ID)).containsExactly("large");
+    }
+
+    @Test
+    void slowsABacklogDownToWhatItsReceiversAdmit() {
+        network.maxAdmittedDeliveries = 200;
+        List<String> receivers = createNames("receiver", 10_000);
+        network.sendMessage("invitation", receivers);
+
+        assertDrained();
+        assertThat(receivers).allMatch(receiver -> network.listApplied(receiver).equals(List.of("invitation")));
+        assertThat(network.refusalCount).isLessThan(receivers.size() / 2);
     }
 
     @Test

@@ -43,6 +43,13 @@ final class TestNetwork implements OutboxHost {
     /** The probability that a call or its response is lost, and also that it is delayed. */
     double faultProbability;
 
+    /** The time that a byte of a call takes on the link, which carries one call at a time. */
+    long nanosPerByte;
+    /** Further deliveries are refused as by an overloaded node. */
+    int maxAdmittedDeliveries = Integer.MAX_VALUE;
+
+    int refusalCount;
+    long sentBytes;
     boolean isHandlerBroken;
     int deliveryCount;
     int redeliveryCount;
@@ -58,6 +65,8 @@ final class TestNetwork implements OutboxHost {
     private final int maxStreamCount;
     private long inFlightBytes;
     private int runningQueryCount;
+    private int admittedDeliveryCount;
+    private long linkFreeNanos;
     private long nowNanos;
     private long nextOrder;
 
@@ -144,22 +153,39 @@ final class TestNetwork implements OutboxHost {
             onResponse.accept(createError(ErrorCode.OVERLOADED));
             return;
         }
+        int deliveryWeight = call.hasDelivery() ? 1 : 0;
+        if (admittedDeliveryCount + deliveryWeight > maxAdmittedDeliveries) {
+            refusalCount++;
+            onResponse.accept(Response.newBuilder()
+                    .setError(KopraException.createNodeOverloadError("test"))
+                    .build());
+            return;
+        }
+        admittedDeliveryCount += deliveryWeight;
+        sentBytes += call.getSerializedSize();
         inFlightBytes += call.getSerializedSize();
         maxInFlightBytes = Math.max(maxInFlightBytes, inFlightBytes);
         Consumer<Response> onArrival = response -> {
+            admittedDeliveryCount -= deliveryWeight;
             inFlightBytes -= call.getSerializedSize();
             onResponse.accept(response);
         };
+        linkFreeNanos = Math.max(linkFreeNanos, nowNanos) + call.getSerializedSize() * nanosPerByte;
+        long transferNanos = linkFreeNanos - nowNanos;
+        long timeoutNanos = call.getRequest().getTimeoutMillis() * MILLISECOND;
+        if (transferNanos > timeoutNanos) {
+            scheduleAfter(timeoutNanos, () -> onArrival.accept(createError(ErrorCode.OUTCOME_UNKNOWN)));
+            scheduleAfter(transferNanos, () -> commitCall(call));
+            return;
+        }
         if (isFaulty()) {
             // The call times out, and takes effect much later.
             scheduleAfter(ONE_WAY_NANOS, () -> onArrival.accept(createError(ErrorCode.OUTCOME_UNKNOWN)));
             scheduleAfter(random.nextLong(3_000 * MILLISECOND), () -> commitCall(call));
             return;
         }
-        scheduleAfter(ONE_WAY_NANOS + (isFaulty() ? random.nextLong(ONE_WAY_NANOS) : 0), () -> {
-            ErrorCode error = call.getDelivery().getHasTimedOut()
-                    ? null
-                    : receiverErrors.apply(call.getRequest().getGroupId());
+        scheduleAfter(transferNanos + ONE_WAY_NANOS + (isFaulty() ? random.nextLong(ONE_WAY_NANOS) : 0), () -> {
+            ErrorCode error = receiverErrors.apply(call.getRequest().getGroupId());
             Response response = error == null ? commitCall(call) : createError(error);
             scheduleAfter(ONE_WAY_NANOS, () -> onArrival.accept(response));
         });

@@ -210,7 +210,11 @@ public final class Forwarder {
                 && response.getResultsCount() + response.getChangesCount() > 0
                 && messenger.isBacklogged(memberId, Messenger.selectLane(byteCount))) {
             reply.setResponse(PendingCall.createErrorResponse(
-                            ErrorCode.OVERLOADED, "The link from the node that served the request is full")
+
+                            // The client reaches the serving site itself after UNAVAILABLE, but a pin stays on this
+                            // route.
+                            response.getPinId() == 0 ? ErrorCode.UNAVAILABLE : ErrorCode.OVERLOADED,
+                            "The link from the node that served the request is full")
                     .toBuilder()
                     .setPinId(response.getPinId()));
         }

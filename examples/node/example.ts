@@ -29,6 +29,8 @@ const FINAL_CODES = [
   "INVALID_REQUEST",
   "TRANSACTION_UNDONE",
 ];
+// A retry does not help with these. They are a refusal unless an earlier copy is undecided.
+const PERSISTENT_CODES = ["PERMISSION_DENIED", "PROCEDURE_TIMEOUT", "TRANSACTION_ID_TOO_OLD"];
 // A response can have 24 MiB, and gRPC's default limit is 4 MiB.
 const CHANNEL_OPTIONS = { "grpc.max_receive_message_length": 24 << 20 };
 
@@ -59,19 +61,22 @@ function executeRequest(client: KopraClient, request: Request): Promise<Response
 async function commitWrite(client: KopraClient, conditionalWrite: ConditionalWrite): Promise<number> {
   const transactionId = generateTransactionId();
   let failure: string | undefined;
+  let isResend = false;
   for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-    const commit = { transactionId, isResend: attempt > 0, conditionalWrite };
+    const commit = { transactionId, isResend, conditionalWrite };
     const response = await executeRequest(client, { groupId: GROUP_ID, commit });
     if (response instanceof Error) {
       failure = response.message;
-    } else if (response.error === null || FINAL_CODES.includes(response.error.code)) {
+      isResend = true;
+    } else if (response.error === null || FINAL_CODES.includes(response.error.code) || (!isResend && PERSISTENT_CODES.includes(response.error.code))) {
       return checkResponse(response).position;
     } else {
       failure = response.error.message;
+      isResend ||= response.error.code === "OUTCOME_UNKNOWN";
     }
     await sleep(RETRY_DELAY_MILLIS);
   }
-  throw new Error(`The outcome is unknown after ${MAX_ATTEMPTS} attempts: ${failure}`);
+  throw new Error(`${isResend ? "The outcome is unknown" : "The write had no effect"} after ${MAX_ATTEMPTS} attempts: ${failure}`);
 }
 
 function checkResponse(response: Response): Response {

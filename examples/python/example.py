@@ -28,6 +28,8 @@ FINAL_CODES = {
     api.INVALID_REQUEST,
     api.TRANSACTION_UNDONE,
 }
+# A retry does not help with these. They are a refusal unless an earlier copy is undecided.
+PERSISTENT_CODES = {api.PERMISSION_DENIED, api.PROCEDURE_TIMEOUT, api.TRANSACTION_ID_TOO_OLD}
 # A response can have 24 MiB, and gRPC's default limit is 4 MiB.
 CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 24 << 20)]
 
@@ -50,15 +52,19 @@ def execute_request(stub: KopraStub, request: api.Request) -> api.Response:
         request.sent_nanos = time.monotonic_ns()
         try:
             response: api.Response = stub.Execute(request, timeout=CALL_TIMEOUT_SECONDS)
-            if not response.HasField("error") or response.error.code in FINAL_CODES:
+            code = response.error.code
+            if not response.HasField("error") or code in FINAL_CODES:
                 return response
-            failure = response.error.message
+            if code in PERSISTENT_CODES and not request.commit.is_resend:
+                return response
+            failure, is_undecided = response.error.message, code == api.OUTCOME_UNKNOWN
         except grpc.RpcError as error:
-            failure = str(error)
-        if request.HasField("commit"):
+            failure, is_undecided = str(error), True
+        if is_undecided and request.HasField("commit"):
             request.commit.is_resend = True
         time.sleep(RETRY_DELAY_SECONDS)
-    raise RuntimeError(f"The outcome is unknown after {MAX_ATTEMPTS} attempts: {failure}")
+    outcome = "The outcome is unknown" if request.commit.is_resend else "The request had no effect"
+    raise RuntimeError(f"{outcome} after {MAX_ATTEMPTS} attempts: {failure}")
 
 
 def check_response(response: api.Response) -> api.Response:

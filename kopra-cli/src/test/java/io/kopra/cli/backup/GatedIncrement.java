@@ -13,6 +13,9 @@ public final class GatedIncrement implements Procedure {
 
     public static volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
+    /** Runs in a call that has an argument, and so before its entry is proposed. */
+    public static volatile Runnable onArgument = () -> {};
+
     @Override
     public String getName() {
         return NAME;
@@ -22,6 +25,9 @@ public final class GatedIncrement implements Procedure {
     public ByteString execute(Transaction transaction, ByteString argument) {
         if (transaction.getGroupId().equals("slow")) {
             gate.join();
+        }
+        if (!argument.isEmpty()) {
+            onArgument.run();
         }
         transaction.addLong(COUNT_KEY, 1);
         return ByteString.EMPTY;

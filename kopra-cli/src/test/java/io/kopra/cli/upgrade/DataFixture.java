@@ -15,6 +15,7 @@ import io.kopra.cli.backup.GatedIncrement;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -117,9 +118,17 @@ final class DataFixture {
                 .isZero();
         assertThat(cluster.describeReplica("a", SENDER_GROUP).getOutboxMessageCount())
                 .isOne();
-        cluster.stopNodes("c");
-        CommitRequest tail = createIncrement(TransactionId.generateId(System.currentTimeMillis()));
-        assertThat(client.executeCommit(TAIL_GROUP, tail, Duration.ofSeconds(2)))
+        // A leader that knows that it has no majority starts no write.
+        GatedIncrement.onArgument = () -> {
+            try {
+                cluster.stopNodes("c");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+        CommitRequest.Builder tail = createIncrement(TransactionId.generateId(System.currentTimeMillis())).toBuilder();
+        tail.getProcedureCallBuilder().setArgument(ByteString.copyFromUtf8("stop c"));
+        assertThat(client.executeCommit(TAIL_GROUP, tail.build(), Duration.ofSeconds(10)))
                 .isInstanceOf(CommitOutcome.Unknown.class);
         assertThat(cluster.describeReplica("a", TAIL_GROUP))
                 .extracting(ReplicaStatus::getCommitPosition, ReplicaStatus::getLastPosition)

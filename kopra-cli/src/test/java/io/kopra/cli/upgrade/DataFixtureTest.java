@@ -18,18 +18,24 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens data directories that an earlier build wrote. Once a release has the format, its archive must stay unchanged.
- * Until then, this rewrites it:
+ * Opens the data directories of each released format. Once a release has a format, its archive must stay unchanged.
+ * Until then, this writes the archive of format N:
  *
  * <pre>
- * mvn test -pl kopra-cli -am -Dtest=DataFixtureTest -Dsurefire.failIfNoSpecifiedTests=false -Dkopra.writeFixture=true
+ * mvn test -pl kopra-cli -am -Dtest=DataFixtureTest -Dsurefire.failIfNoSpecifiedTests=false -Dkopra.writeFixture=N
  * </pre>
  */
 @Timeout(120)
+@ParameterizedClass
+@ValueSource(ints = {1, 3})
 class DataFixtureTest {
-    private static final Path ARCHIVE_FILE = Path.of("src/test/fixtures/kopra-data-1.zip");
+    @Parameter
+    int formatVersion;
 
     @TempDir
     Path directory;
@@ -39,14 +45,19 @@ class DataFixtureTest {
     @BeforeAll
     @Timeout(120)
     static void writeArchiveIfRequested(@TempDir Path writeDirectory) throws Exception {
-        if (Boolean.getBoolean("kopra.writeFixture")) {
-            DataFixture.writeArchive(ARCHIVE_FILE, writeDirectory);
+        Integer writtenVersion = Integer.getInteger("kopra.writeFixture");
+        if (writtenVersion != null) {
+            DataFixture.writeArchive(getArchiveFile(writtenVersion), writeDirectory);
         }
+    }
+
+    private static Path getArchiveFile(int version) {
+        return Path.of("src/test/fixtures/kopra-data-%d.zip".formatted(version));
     }
 
     @BeforeEach
     void unpackArchive() throws IOException {
-        DataFixture.unpackArchive(ARCHIVE_FILE, directory);
+        DataFixture.unpackArchive(getArchiveFile(formatVersion), directory);
         cluster = new FixtureCluster(directory);
     }
 
@@ -90,9 +101,10 @@ class DataFixtureTest {
                             .value())
                     .isEqualTo(DataFixture.LARGE_VALUE);
             assertThat(readCounter(client, DataFixture.DELETED_GROUP)).isZero();
+            // From format 3 on, a deletion also removes the group's dead letters.
             assertThat(client.listDeadLetters(DataFixture.DELETED_GROUP, ByteString.EMPTY, TIMEOUT)
                             .entries())
-                    .hasSize(1);
+                    .hasSize(formatVersion == 1 ? 1 : 0);
             assertThat(readCounter(client, DataFixture.RETAINED_GROUP)).isOne();
             assertThat(readCounter(client, DataFixture.TAIL_GROUP)).isEqualTo(expectedTailCount);
             cluster.waitUntil(

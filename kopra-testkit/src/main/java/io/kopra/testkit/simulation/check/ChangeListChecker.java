@@ -68,6 +68,9 @@ final class ChangeListChecker {
                 groupId,
                 Ballots.createMark(accepted.getBallot(), accepted.getFirstPosition() + accepted.getEntriesCount() - 1));
         Shard record = getLatestRecord.apply(groupId);
+        if (ShardRecords.countVoters(record, voterId -> voterId == memberId) == 0) {
+            return; // The accept is of an earlier epoch, and the member's grants do not count in this one.
+        }
         for (int sites = grantor.readerSites.getOrDefault(id, 0); sites != 0; sites &= sites - 1) {
             int holderId = ShardRecords.getVoterId(record, Integer.numberOfTrailingZeros(sites));
             if (holderId != memberId) {

@@ -30,7 +30,7 @@ final class ActionExecutor {
             case WRITES -> applyResult(new ActionResult(commit.getWrites(), ByteString.EMPTY), authority, entry);
             case PROCEDURE_CALL -> callProcedure(commit.getProcedureCall(), groupId, authority, entry);
             case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
-            case DELETE_GROUP -> deleteGroup(entry);
+            case DELETE_GROUP -> deleteGroup(groupId, entry);
             case RESOLVE_DEAD_LETTER -> resolveDeadLetter(commit.getResolveDeadLetter(), groupId, authority, entry);
             case RESTORE_CHUNK -> Restores.applyChunk(commit.getRestoreChunk(), authority, entry);
             // The state that the entry starts from already has the new placement.
@@ -69,11 +69,12 @@ final class ActionExecutor {
                 ConditionalWrites.executeWrite(write, groupId, position, entry.getUserRows()), authority, entry);
     }
 
-    private static ByteString deleteGroup(EntryBuilder entry) {
+    private static ByteString deleteGroup(String groupId, EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         Restores.discardStagedRows(entry);
         entry.getState().setIsDeleted(true);
         Inbox.deleteDeadLetters(entry);
+        Inbox.discardOwnMessages(groupId, entry);
         ResultEraser.startErasure(entry);
         return ByteString.EMPTY;
     }

@@ -48,6 +48,14 @@ final class Inbox {
         entry.getState().setDeadLetterCount(entry.getState().getDeadLetterCount() + 1);
     }
 
+    /** Makes the group's pending messages to itself count as applied, so that their data reaches no row or dead letter. */
+    static void discardOwnMessages(String groupId, EntryBuilder entry) {
+        if (entry.getState().getOutboxMessageCount() > 0) {
+            entry.addMutation(RowSpace.HIGH_WATER_MARKS.createPut(
+                    ByteString.copyFromUtf8(groupId), OutboxKeys.encodeSequence(entry.createSequence(0))));
+        }
+    }
+
     static void deleteDeadLetters(EntryBuilder entry) {
         if (entry.getState().getDeadLetterCount() > 0) {
             entry.addMutation(RowSpace.DEAD_LETTERS.createRangeDelete(KeyRanges.ALL_KEYS));

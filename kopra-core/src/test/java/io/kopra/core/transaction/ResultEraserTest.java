@@ -101,6 +101,33 @@ class ResultEraserTest {
                 .noneMatch(call -> group.submitCall(call).getResult().isEmpty());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardsAMessageThatTheGroupSentToItselfBeforeItsDeletion(boolean isWrittenAgain) {
+        long sendPosition = group.submitCall(createCall(TestCalls.createSend("first", List.of(TestCalls.GROUP_ID))))
+                .getPosition();
+        group.submitCall(createCall(createGroupDelete()));
+        if (isWrittenAgain) {
+            group.submitCall(createCall(TestCalls.createPut("key", "value")));
+        }
+
+        assertThat(group.submitCall(createOwnDelivery(sendPosition)).hasError()).isFalse();
+        assertThat(countRowsWithSubject()).isZero();
+
+        group.submitCall(createOwnDelivery(group.getPosition() + 1));
+        assertThat(countRowsWithSubject()).isEqualTo(1);
+    }
+
+    private static Call createOwnDelivery(long position) {
+        Call.Builder delivery = createCall(createCommit()).toBuilder();
+        delivery.getDeliveryBuilder()
+                .setSenderGroupId(TestCalls.GROUP_ID)
+                .setMessage(TestCalls.createDeliveredMessage(SUBJECT))
+                .getSequenceBuilder()
+                .setPosition(position);
+        return delivery.build();
+    }
+
     private long countRowsWithSubject() {
         return Arrays.stream(RowSpace.values())
                 .flatMap(space -> group.listStoredRows(space).stream())

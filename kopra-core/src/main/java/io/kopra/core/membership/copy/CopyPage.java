@@ -368,7 +368,10 @@ final class CopyPage {
                     .clearDeadLetterCount()
                     .clearCut();
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));
-        } else if (replica.hasRows() && replica.getCommitPosition() > 0 && !mustHoldRows(group)) {
+        } else if (replica.getCommitPosition() > 0
+                && !mustHoldRows(group)
+                && (replica.hasRows() || replica.getPlacement().getReplicaChangePosition() > 1)) {
+            // A replica without rows may have chunks of them, from an attempt under an earlier placement.
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }

@@ -79,6 +79,7 @@ final class GroupHistory {
         boolean isDeletion = commit != null && commit.hasDeleteGroup();
         if (isDeletion) {
             deletionPositions.add(getLastPosition());
+            queueChecker.discardOwnMessages(groupId);
         }
         requireTrue(
                 isDeletion ? version.deadLetters().isEmpty() : !entry.removesAllDeadLetters(),

@@ -52,6 +52,13 @@ final class QueueChecker {
                 expectedId);
     }
 
+    /** A deletion discards the group's pending messages to itself. Consuming one of them later is a violation. */
+    void discardOwnMessages(String groupId) {
+        Channel channel = new Channel(groupId, groupId);
+        pendingActionIds.remove(channel);
+        pendingDeliveries.values().removeIf(channel::equals);
+    }
+
     void checkDrained() {
         requireTrue(
                 pendingDeliveries.isEmpty(),

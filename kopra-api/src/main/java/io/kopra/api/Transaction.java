@@ -15,7 +15,7 @@ public interface Transaction extends ReadTransaction {
 
     void deleteRange(KeyRange range);
 
-    /** Queues a message, which each receiver applies exactly once if this transaction commits. */
+    /** Queues a message, which each receiver applies exactly once, or keeps as a dead letter, if this transaction commits. */
     void enqueueMessage(QueueMessage message);
 
     /** Queues a call of a procedure on another group. */

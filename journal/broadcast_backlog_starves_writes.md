@@ -18,6 +18,8 @@ Deliveries competed with clients' writes for the leader's `WriteWindow` on equal
   overloaded node shrinks it to the other deliveries in flight, and to no less than 64. Any other response widens it by an eighth of a delivery. Errors widen it too, so that unreachable receivers
   cannot keep it small.
 
+Afterwards the same workload had no failed write, and 6,000 refusals for 0.96 million commits (one run).
+
 ## Wrong guesses
 
 - Reopening the window whenever no delivery was in flight. The responses of a round arrive together, so it reopened in every round, and the test had 5,808 refusals for 10,000 messages.

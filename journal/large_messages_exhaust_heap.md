@@ -23,6 +23,8 @@ Rejected:
 - Charging the decoded size to both budgets. One message would take a whole budget, and each hop would still decode it.
 - Assuming the worst expansion instead of counting. Every message above 10 KB would then wait for a permit.
 
+With a heap of 345 MiB, the original 600 deliveries took 53 s, and three times as many took 167 s. No node exited. The peak heap was not measured.
+
 ## Other places
 
 | Place | Was | Now |

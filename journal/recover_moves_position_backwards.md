@@ -32,4 +32,4 @@ Each recovery uses 2 × 10^13 of the 7 × 10^15 positions that are exact in JSON
 
 ## Test
 
-`PositionScenarioTest.recoveryPassesThePositionsOfARestoredGroup`, and `MajorityLossSimulationTest`.
+`PositionScenarioTest.recoveryPassesThePositionsOfARestoredGroup` and `witnessesGetTheEntryThatChangesThePositionOffset`, and `MajorityLossSimulationTest`.

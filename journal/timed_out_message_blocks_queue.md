@@ -28,6 +28,7 @@ A client's forwarded call of a procedure had the same fixed 3 s. It now gets thr
 
 ## Cost
 
+Clients' writes to the receiver still wait behind slow handlers until those have become dead letters: 5 to 9 s with eight senders.
 With a procedure timeout above the default, a forwarded call whose frame is lost is retried later.
 
 ## Test

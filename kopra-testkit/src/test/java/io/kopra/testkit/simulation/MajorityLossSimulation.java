@@ -109,7 +109,9 @@ final class MajorityLossSimulation {
     /** One site lags, and the disks are lost one after another, so witnesses have tails and joining members have parts. */
     private void loseMajority() {
         List<Integer> lostSites = random.drawElements(sites, sites.size() / 2 + 1);
-        Runnable heal = script.isolateSites(random.drawElement(sites));
+        List<Integer> survivingSites =
+                sites.stream().filter(site -> !lostSites.contains(site)).toList();
+        Runnable heal = script.isolateSites(random.drawElement(random.nextBoolean() ? survivingSites : sites));
         IntStream.range(0, 2).forEach(_ -> submitPlacement(addGroup()));
         random.drawElements(groupIds, 4).forEach(this::submitPlacement);
         runWrites(random.drawLogUniform(LEASE_NANOS / 10, 4 * LEASE_NANOS));

@@ -108,6 +108,27 @@ class PositionScenarioTest {
         assertThat(script.commitWrite(A)).isGreaterThan(lostPosition);
     }
 
+    @Test
+    void witnessesGetTheEntryThatChangesThePositionOffset() {
+        // The default placement has the nearest sites, so the leader leaves the witnesses out of ordinary entries.
+        script.commitWrites(A, List.of("restored"), 1);
+        script.runFor(LEASE_NANOS);
+        script.cluster.removeObserver(script.testbed.checker());
+        RestoreChunk.Builder chunk =
+                RestoreChunk.newBuilder().setRestoreId(1).setIsLast(true).setMinPosition(Positions.MIN_JUMP);
+        CommitRequest.Builder restore = script.testbed
+                .client()
+                .createCommit(script.testbed.registry().allocateId())
+                .setRestoreChunk(chunk);
+
+        script.execute(A, script.createRequest("restored").setCommit(restore).build())
+                .awaitResponse();
+        script.runFor(LEASE_NANOS);
+
+        assertThat(List.of(A, B, C, D, E))
+                .allMatch(site -> script.describeReplica("restored", site).getCommitPosition() > Positions.MIN_JUMP);
+    }
+
     private void loseFullSites(Runnable heal) {
         List.of(A, B, C)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());

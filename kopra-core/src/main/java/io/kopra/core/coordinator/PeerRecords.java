@@ -130,6 +130,15 @@ public final class PeerRecords {
         isChanged = true;
     }
 
+    public boolean hasCollectedLeftovers() {
+        return identity.getHasCollectedLeftovers();
+    }
+
+    public void recordCollectedLeftovers() {
+        identity = identity.toBuilder().setHasCollectedLeftovers(true).build();
+        isChanged = true;
+    }
+
     public void saveChanges() {
         if (!isChanged) {
             return;

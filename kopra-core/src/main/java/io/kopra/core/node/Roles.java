@@ -105,6 +105,7 @@ final class Roles {
     final OutboxDispatcher outboxes;
 
     private final BeforeImageCollector beforeImageCollector;
+    private final LeftoverCollector leftoverCollector;
     private final LongestLease longestLease;
     private final ClusterClocks clocks;
     private final Takeovers takeovers;
@@ -257,6 +258,8 @@ final class Roles {
                 learner,
                 new UploadCollector(runtime, localVoter, replicas, this::submitCall));
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
+        leftoverCollector = new LeftoverCollector(
+                runtime, localVoter, replicas, peerRecords, snapshotReceiver::dropPartialRows, this::submitCall);
         deadLetters = new DeadLetterCounts(runtime, topology, replicas);
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
         forwarder = new Forwarder(runtime, topology, messenger, clocks);
@@ -471,6 +474,7 @@ final class Roles {
         backgroundRepair.resumeWork();
         scrubber.runTick();
         beforeImageCollector.runTick();
+        leftoverCollector.runTick();
         deadLetters.runTick();
         router.getLoadSampler().rotateWindowIfDue(runtime.getNowNanos());
     }

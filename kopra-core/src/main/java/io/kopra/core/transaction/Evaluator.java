@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * must have access to the group.
  */
 public final class Evaluator {
-    private static final RequestError RECEIVER_DELETED =
+    static final RequestError RECEIVER_DELETED =
             KopraException.createError(ErrorCode.CONDITION_FAILED, "The receiving group is deleted");
 
     private static final Response DELETION_UNFINISHED = Response.newBuilder()
@@ -141,6 +141,7 @@ public final class Evaluator {
             case COMMAND_NOT_SET -> decideCommit(call, context, refusal);
             case DELIVERY -> decideDelivery(call, context, refusal);
             case OUTBOX_CLEANUP -> decideCleanup(call, context);
+            case ERASURE_REPAIR -> decideErasureRepair(call, context);
             case PLACEMENT_REFRESH -> throw new IllegalArgumentException("The leader handles PlacementRefresh itself");
         };
     }
@@ -272,6 +273,24 @@ public final class Evaluator {
         Inbox.raiseHighWaterMark(delivery, entry);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
         return entry.buildAppend(createResponse(entry.getPosition()));
+    }
+
+    private static Evaluation decideErasureRepair(Call call, EvaluationContext context) {
+        EntryBuilder entry = new EntryBuilder(context);
+        if (context.state().hasLastDeletion()) {
+            if (call.getErasureRepair().getIsRestart()) {
+                ResultEraser.restartErasure(entry);
+            }
+            ResultEraser.continueErasure(entry);
+        }
+        if (ResultEraser.isErasing(entry.getState())) {
+            return entry.buildAppend(DELETION_UNFINISHED.toBuilder()
+                    .setPosition(entry.getPosition())
+                    .build());
+        }
+        return entry.hasMutations() || ResultEraser.isErasing(context.state())
+                ? entry.buildAppend(createResponse(entry.getPosition()))
+                : new Evaluation.Answer(createResponse(context.getClientPosition()));
     }
 
     private static Evaluation decideCleanup(Call call, EvaluationContext context) {

@@ -2,6 +2,7 @@ package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
@@ -10,6 +11,7 @@ import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.GroupStateOrBuilder;
 import io.kopra.core.proto.LastDeletion;
+import io.kopra.core.proto.StoredDeadLetter;
 import io.kopra.core.proto.TransactionRecord;
 
 /**
@@ -33,6 +35,11 @@ final class ResultEraser {
         continueErasure(entry);
     }
 
+    /** Makes the next {@link #continueErasure} start at the dead letters, and then visit every record again. */
+    static void restartErasure(EntryBuilder entry) {
+        entry.getState().getLastDeletionBuilder().setNextRecordKey(RowSpace.DEAD_LETTERS.encodeKey(ByteString.EMPTY));
+    }
+
     static boolean isErasing(GroupStateOrBuilder state) {
         return !state.getLastDeletion().getNextRecordKey().isEmpty();
     }
@@ -40,7 +47,9 @@ final class ResultEraser {
     static void continueErasure(EntryBuilder entry) {
         ByteString nextKey = entry.getState().getLastDeletion().getNextRecordKey();
         for (int pageCount = 0; pageCount < MAX_PAGES_PER_ENTRY && !nextKey.isEmpty(); pageCount++) {
-            nextKey = erasePage(nextKey, entry);
+            nextKey = RowSpace.DEAD_LETTERS.containsKey(nextKey)
+                    ? eraseOwnDeadLetters(nextKey, entry)
+                    : erasePage(nextKey, entry);
         }
         entry.getState().getLastDeletionBuilder().setNextRecordKey(nextKey);
     }
@@ -55,20 +64,49 @@ final class ResultEraser {
         return erased.build();
     }
 
+    /** Release 0.2.0 made a dead letter of each message that a deleted group had pending for itself. */
+    private static ByteString eraseOwnDeadLetters(ByteString startKey, EntryBuilder entry) {
+        QueryResult page = scanPage(RowSpace.DEAD_LETTERS, startKey, entry);
+        for (Row row : page.getRowsList()) {
+            DeadLetter letter = StoredMessages.parseMessage(StoredDeadLetter.parser(), row.getValue())
+                    .getDeadLetter();
+            if (letter.getError().equals(Evaluator.RECEIVER_DELETED)
+                    && letter.getMessage().getReceiverGroupIdsList().contains(letter.getSenderGroupId())) {
+                Inbox.removeDeadLetter(row.getKey(), entry);
+            }
+        }
+        return page.getHasMore()
+                ? encodeNextKey(RowSpace.DEAD_LETTERS, page)
+                : RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY);
+    }
+
+    private static QueryResult scanPage(RowSpace space, ByteString startKey, EntryBuilder entry) {
+        return new RowSpaceReader(space, entry.getContext().rows())
+                .scanRows(Scan.newBuilder()
+                        .setRange(KeyRanges.createRange(RowSpace.decodeKey(startKey), ByteString.EMPTY))
+                        .build());
+    }
+
+    private static ByteString encodeNextKey(RowSpace space, QueryResult page) {
+        return space.encodeKey(
+                KeyRanges.computeSuccessor(page.getRowsList().getLast().getKey()));
+    }
+
     /** Returns the stored key at which the next page starts, or an empty key after the last page. */
     private static ByteString erasePage(ByteString startKey, EntryBuilder entry) {
         GroupState.Builder state = entry.getState();
         long deletionPosition = state.getLastDeletion().getPosition();
         RowSpace restoredSpace = RowSpace.getRestoredIdSpace(state);
         boolean isRestored = !RowSpace.TRANSACTION_IDS.containsKey(startKey);
+        if (isRestored && !restoredSpace.containsKey(startKey)) {
+            // Release 0.2.0 has damaged the key, or a restore has exchanged the spaces.
+            return RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY);
+        }
         if (isRestored && (!state.hasLastRestore() || state.getLastRestore().getPosition() > deletionPosition)) {
             return ByteString.EMPTY;
         }
         RowSpace space = isRestored ? restoredSpace : RowSpace.TRANSACTION_IDS;
-        QueryResult page = new RowSpaceReader(space, entry.getContext().rows())
-                .scanRows(Scan.newBuilder()
-                        .setRange(KeyRanges.createRange(RowSpace.decodeKey(startKey), ByteString.EMPTY))
-                        .build());
+        QueryResult page = scanPage(space, startKey, entry);
         for (Row row : page.getRowsList()) {
             TransactionRecord record = StoredMessages.parseMessage(TransactionRecord.parser(), row.getValue());
             TransactionRecord erased = eraseRecord(record);
@@ -77,8 +115,7 @@ final class ResultEraser {
             }
         }
         if (page.getHasMore()) {
-            return space.encodeKey(
-                    KeyRanges.computeSuccessor(page.getRowsList().getLast().getKey()));
+            return encodeNextKey(space, page);
         }
         return isRestored ? ByteString.EMPTY : restoredSpace.encodeKey(ByteString.EMPTY);
     }

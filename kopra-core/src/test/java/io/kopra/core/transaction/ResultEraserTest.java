@@ -14,6 +14,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.LastDeletion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,6 +117,34 @@ class ResultEraserTest {
 
         group.submitCall(createOwnDelivery(group.getPosition() + 1));
         assertThat(countRowsWithSubject()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "damaged"})
+    void repairErasesWhatAnEarlierReleaseHasKept(String nextRecordKey) {
+        group.submitCall(createNamedCall("named", createProcedureCommit(SUBJECT)));
+        group.state = group.state.toBuilder().setIsDeleted(true).build();
+        group.submitCall(createOwnDelivery(1));
+        Call.Builder foreignDelivery = createOwnDelivery(1).toBuilder();
+        foreignDelivery.getDeliveryBuilder().setSenderGroupId("sender");
+        group.submitCall(foreignDelivery.build());
+        group.state = group.state.toBuilder()
+                .setLastDeletion(LastDeletion.newBuilder()
+                        .setPosition(2)
+                        .setLogPosition(2)
+                        .setNextRecordKey(TestCalls.encodeText(nextRecordKey)))
+                .build();
+        Call.Builder repair = Call.newBuilder();
+        repair.getErasureRepairBuilder().setIsRestart(true);
+        // The user row, the result and two dead letters.
+        assertThat(countRowsWithSubject()).isEqualTo(4);
+
+        assertThat(group.submitCall(repair.build()).getPosition()).isEqualTo(4);
+
+        assertThat(countRowsWithSubject()).isEqualTo(2);
+        assertThat(group.state.getDeadLetterCount()).isEqualTo(1);
+        assertThat(group.submitCall(repair.build()))
+                .isEqualTo(Response.newBuilder().setPosition(4).build());
     }
 
     private static Call createOwnDelivery(long position) {

@@ -9,10 +9,13 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.proto.Call;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,6 +66,31 @@ class FullDiskScenarioTest {
         script.runFor(5 * LEASE_NANOS);
 
         assertThat(getCommitPosition(C)).isEqualTo(deletionPosition);
+    }
+
+    @Test
+    @KnownBug(name = "row_deletes_wait_behind_missed_puts", failure = "the commit position on the full disk")
+    void rowDeleteReachesAFullDiskThatHasMissedAPut() {
+        script.commitWrites(A, List.of(GROUP_ID), 20);
+        fillDisks(C);
+        script.commitWrite(A);
+        CommitRequest.Builder commit = createCommit();
+        // The simulator's model permits no other row changes than its actions, so this key has no row.
+        commit.getWritesBuilder().addMutationsBuilder().setDelete(ByteString.copyFromUtf8("absent"));
+
+        Call.Builder call = Call.newBuilder();
+        call.setRequest(script.createRequest(GROUP_ID).setTimeoutMillis(100).setCommit(commit));
+        // The model also accepts no acknowledgement of such a commit, so the call times out before it commits.
+        Runnable deliverAccepts = script.dropMessages(ScriptedCluster.SentMessage::isAccept);
+        assertThat(script.getMachine(A).submitCall(call.build(), _ -> {})).isTrue();
+        script.runFor(LEASE_NANOS / 2);
+        deliverAccepts.run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(getCommitPosition(A)).isEqualTo(23);
+
+        assertThat(getCommitPosition(C))
+                .as("the commit position on the full disk")
+                .isEqualTo(getCommitPosition(A));
     }
 
     @Test

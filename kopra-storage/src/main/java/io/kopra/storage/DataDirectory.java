@@ -25,9 +25,12 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class DataDirectory implements Closeable {
     private static final String FORMAT_FILE = "FORMAT";
-    private static final String FORMAT = "kopra-data 3";
+    private static final String FORMAT = "kopra-data 4";
 
-    private static final String PREVIOUS_FORMAT = "kopra-data 1";
+    /** Format 4 only adds fields and rows to this one, which release 0.2.0 would ignore. */
+    private static final String COMPATIBLE_FORMAT = "kopra-data 3";
+
+    private static final String MIGRATED_FORMAT = "kopra-data 1";
 
     private static final int MAX_FORMAT_BYTES = 100;
     private static final String LOCK_FILE = "LOCK";
@@ -87,7 +90,11 @@ public final class DataDirectory implements Closeable {
     }
 
     boolean hasCurrentFormat() throws IOException {
-        return checkFormat(getOpenPath(), path);
+        return checkFormat(getOpenPath(), path).equals(FORMAT);
+    }
+
+    boolean needsMigration() throws IOException {
+        return checkFormat(getOpenPath(), path).equals(MIGRATED_FORMAT);
     }
 
     /** Older builds refuse the directory from then on. */
@@ -95,8 +102,8 @@ public final class DataDirectory implements Closeable {
         DurableFiles.replaceFile(getOpenPath(), FORMAT_FILE, (FORMAT + "\n").getBytes(UTF_8));
     }
 
-    /** Returns whether the directory has the current format, rather than none or the previous one. */
-    private static boolean checkFormat(Path openPath, Path path) throws IOException {
+    /** Returns the directory's format, which this build reads, or an empty string if the directory is new. */
+    private static String checkFormat(Path openPath, Path path) throws IOException {
         List<String> names = DurableFiles.listNames(openPath);
         if (!names.contains(FORMAT_FILE)) {
             for (String name : names) {
@@ -106,15 +113,16 @@ public final class DataDirectory implements Closeable {
                                     .formatted(path, name, FORMAT_FILE));
                 }
             }
-            return false;
+            return "";
         }
         try (var input = Files.newInputStream(openPath.resolve(FORMAT_FILE))) {
             String format = new String(input.readNBytes(MAX_FORMAT_BYTES), UTF_8).strip();
-            if (!format.equals(FORMAT) && !format.equals(PREVIOUS_FORMAT)) {
-                throw new IOException("The data directory %s has format '%s', but this build reads only '%s' and '%s'"
-                        .formatted(path, format, PREVIOUS_FORMAT, FORMAT));
+            if (!List.of(MIGRATED_FORMAT, COMPATIBLE_FORMAT, FORMAT).contains(format)) {
+                throw new IOException(
+                        "The data directory %s has format '%s', but this build reads only '%s', '%s' and '%s'"
+                                .formatted(path, format, MIGRATED_FORMAT, COMPATIBLE_FORMAT, FORMAT));
             }
-            return format.equals(FORMAT);
+            return format;
         }
     }
 

@@ -31,11 +31,13 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
             DataDirectory directory, long memoryBytes, LongSupplier freeBytes, Consumer<Throwable> readFailureListener)
             throws IOException {
         RocksLibrary.loadLibrary(directory.getOpenPath());
-        boolean isFormatRaised = !directory.hasCurrentFormat();
+        boolean isFormatRaised = directory.needsMigration();
         if (isFormatRaised) {
             // Opening the index adds column families, so a refusal must come first for the previous release to still
             // work.
             RowMigration.checkSpace(directory.createStoreDirectory(), freeBytes.getAsLong());
+        }
+        if (!directory.hasCurrentFormat()) {
             directory.writeCurrentFormat();
         }
         long indexMemoryBytes = (long) (memoryBytes * INDEX_MEMORY_FRACTION);

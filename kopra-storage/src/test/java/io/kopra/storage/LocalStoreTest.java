@@ -266,7 +266,7 @@ class LocalStoreTest {
         assertThat(listStoreFiles("")).hasSameElementsAs(expectedFiles);
 
         openStore().close();
-        assertThat(formatFile).hasContent("kopra-data 3");
+        assertThat(formatFile).hasContent("kopra-data 4");
     }
 
     @Test

@@ -71,6 +71,7 @@ class DataFixtureTest {
         cluster.forceStartNodes("a", "b");
 
         assertCommittedData("a", 2);
+        assertThat(directory.resolve("a/FORMAT")).hasContent("kopra-data 4");
     }
 
     @Test
@@ -82,9 +83,9 @@ class DataFixtureTest {
 
     @Test
     void refusesAnUnknownFormatVersionByNameAndKeepsTheData() throws IOException {
-        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 4\n");
+        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 5\n");
 
-        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 4", "kopra-data 3");
+        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 5", "kopra-data 4");
         assertThat(directory.resolve("a/data/wal")).isNotEmptyDirectory();
     }
 

@@ -8,6 +8,8 @@
 
 **Fix.** `CheckedOutput` keeps the first failure, for every command. Unless it is a broken pipe, the command prints `IO_ERROR` and exits with 1. A write that has committed keeps its 0, or a script would repeat it.
 
-**Cost.** Java reports a broken pipe only as text. In a locale that translates it, `kopra scan | head` exits with 1, which is the safe direction.
+The first version recognized a broken pipe by its English text ([closed_pipe_fails_in_other_languages](closed_pipe_fails_in_other_languages.md)).
+
+**Cost.** None.
 
 **Test.** `BadInputTest.failsIfItsOutputCannotBeWritten`.

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -135,5 +136,20 @@ class BadInputTest {
                     .isEqualTo(1);
         }
         assertThat(errorOutput.toString(StandardCharsets.UTF_8)).contains("IO_ERROR", "standard output");
+    }
+
+    @Test
+    void ignoresAClosedPipeInAnotherLanguage() throws Exception {
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "help");
+        builder.environment().putAll(Map.of("LC_ALL", "C.UTF-8", "LANGUAGE", "de"));
+        Process process = builder.start();
+        process.getInputStream().close();
+
+        assertThat(process.waitFor()).isZero();
     }
 }

@@ -117,6 +117,9 @@ class DeploymentTest {
         Files.writeString(hostsFile, Files.readString(hostsFile).replace("{a1:", "{a2: '127.0.0.1:1', a1:"));
         String authority = Files.readString(directory.resolve("certificates/ca.crt"));
 
+        Files.move(directory.resolve("certificates"), directory.resolve("offline"));
+        render.runJson("deploy", "render").requireError(1, "IO_ERROR", "already has a CA");
+        Files.move(directory.resolve("offline"), directory.resolve("certificates"));
         Files.move(directory.resolve("certificates/ca.key"), directory.resolve("offline.key"));
         render.runJson("deploy", "render").requireError(1, "IO_ERROR", "ca.key");
         Files.move(directory.resolve("offline.key"), directory.resolve("certificates/ca.key"));

@@ -39,6 +39,7 @@ public record Deployment(Path root) {
     /** Keeps an existing node's configuration, and copies its certificate again, which may have been renewed. */
     public void renderFiles(HostsFile hosts) throws IOException {
         hosts.nodes().forEach(this::requireUnchangedAddress);
+        hosts.nodes().forEach(this::requireExistingAuthority);
         Files.createDirectories(
                 root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         var certificates =
@@ -82,6 +83,17 @@ public record Deployment(Path root) {
                     .setTls(tls)
                     .build()
                     .writeFile(getNodeConfigFile(node));
+        }
+    }
+
+    /** The node would otherwise get a new CA, which its running peers do not trust. */
+    private void requireExistingAuthority(HostsFile.Node node) {
+        TlsFiles issued = CertificateAuthority.getTlsFiles(root.resolve("certificates"), node.name());
+        if (Files.exists(getNodeDirectory(node.name()).resolve("ca.crt")) && Files.notExists(issued.ca())) {
+            throw new CommandException(
+                    "IO_ERROR",
+                    "%s is missing, and node %s already has a CA. Put the directory back"
+                            .formatted(issued.ca(), node.name()));
         }
     }
 

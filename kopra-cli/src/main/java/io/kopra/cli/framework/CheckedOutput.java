@@ -3,6 +3,8 @@ package io.kopra.cli.framework;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the first failure of a write, which a {@link java.io.PrintStream} above it would discard. */
@@ -32,6 +34,20 @@ final class CheckedOutput extends FilterOutputStream {
     @Nullable
     IOException findFailure() {
         IOException failure = firstFailure;
-        return failure == null || "Broken pipe".equals(failure.getMessage()) ? null : failure;
+        return failure == null || getBrokenPipeMessage().equals(failure.getMessage()) ? null : failure;
+    }
+
+    /** Java reports EPIPE only as a text, in the language of the system. */
+    private static String getBrokenPipeMessage() {
+        try {
+            Pipe pipe = Pipe.open();
+            pipe.source().close();
+            try (Pipe.SinkChannel sink = pipe.sink()) {
+                sink.write(ByteBuffer.allocate(1));
+            }
+            return "";
+        } catch (IOException e) {
+            return String.valueOf(e.getMessage());
+        }
     }
 }

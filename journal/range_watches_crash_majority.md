@@ -6,14 +6,13 @@
 
 **Cause.** Each watch built its own `Change`, all in one step of the event loop: 150 million list elements.
 
-**Fix.** `RangeSelector` shares the result between consecutive watches of an equal range, which is the common case. All other selecting, and the decoding of history
-for watches that are behind, draws on a budget for each tick. A watch that finds it used up gets `OVERLOADED`, and its next poll reads the entry from the history. A change of up to 16
-mutations is not charged, so a hot group with many watchers behaves as before.
+**Fix.** `RangeSelector` shares the result between consecutive watches of an equal range, which is the common case, and returns the entry itself if the range covers it. Other selecting
+from a change of over 1,024 mutations, or with a result of over 16, draws on a budget for each tick. A watch that finds it used up gets `OVERLOADED`, and its next poll reads the entry from the history.
 
 Sharing alone is not enough, because distinct ranges can each cover most of an entry. Queueing the waiting watches inside the node was rejected: they would hold
-decoded entries for as long as the queue lasts, with no bound. The history is already bounded. The decoding is charged after the selection. In the other order, an entry whose
-decoding uses up the budget could never be selected.
+decoded entries for as long as the queue lasts, with no bound. The history is already bounded. The first version charged much more, and starved ordinary watches
+([watch_budget_starves_watches](watch_budget_starves_watches.md)).
 
-**Cost.** With many distinct ranges, a large entry reaches about 2.8 million mutations' worth of watches a second. One that the history has dropped by then ends its watch with `POSITION_TOO_OLD`.
+**Cost.** With many distinct ranges, a large entry reaches about 11 million mutations' worth of watches a second. One that the history has dropped by then ends its watch with `POSITION_TOO_OLD`.
 
 **Tests.** `WatchRegistryTest.watchesOfEqualRangesShareOneSelection` and `boundsTheMutationsThatItSelectsInATickAndServesEveryWatchLater`.

@@ -1,8 +1,10 @@
 package io.kopra.core.watch;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -45,6 +47,20 @@ public final class ChangeHistory {
     /** The overflow offset of an entry that is too large for the overflow ring. */
     private static final long DROPPED_OFFSET = -1;
 
+    /** One larger entry is kept too. */
+    private static final long MAX_DECODED_BYTES = 24 << 20;
+
+    private record DecodedEntry(CommittedEntry entry, int encodedBytes) {
+        long estimateHeapBytes() {
+            return encodedBytes
+                    + (long) Limits.ROW_OVERHEAD_BYTES * (1 + entry.change().getMutationsCount());
+        }
+    }
+
+    /** By record offset, least recently used first. The watchers of a group ask for the same entries, at different times. */
+    private final LinkedHashMap<Long, DecodedEntry> decodedEntries = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long decodedBytes;
     private final ByteRing mainRing;
     private final ByteRing overflowRing;
     private final int quotaBytes;
@@ -136,16 +152,32 @@ public final class ChangeHistory {
 
         List<CommittedEntry> entries = new ArrayList<>();
         for (long byteCount = 0; entries.size() < offsets.length && byteCount < maxBytes; ) {
-            long recordOffset = offsets[entries.size()];
-            long overflowOffset = readField(recordOffset, OVERFLOW_OFFSET_FIELD);
-            boolean isInOverflow = overflowRing.containsBytes(overflowOffset, Integer.BYTES);
-            ByteString effects = isInOverflow
-                    ? readPayload(overflowRing, overflowOffset)
-                    : readPayload(mainRing, recordOffset + LENGTH_FIELD);
-            entries.add(CommittedEntry.decodeEntry(++position, effects, isInOverflow || overflowOffset == NO_OFFSET));
-            byteCount += effects.size();
+            DecodedEntry decoded = decodeRecord(offsets[entries.size()], ++position);
+            entries.add(decoded.entry());
+            byteCount += decoded.encodedBytes();
         }
         return entries;
+    }
+
+    private DecodedEntry decodeRecord(long recordOffset, long position) {
+        DecodedEntry decoded = decodedEntries.get(recordOffset);
+        if (decoded != null) {
+            return decoded;
+        }
+        long overflowOffset = readField(recordOffset, OVERFLOW_OFFSET_FIELD);
+        boolean isInOverflow = overflowRing.containsBytes(overflowOffset, Integer.BYTES);
+        ByteString effects = isInOverflow
+                ? readPayload(overflowRing, overflowOffset)
+                : readPayload(mainRing, recordOffset + LENGTH_FIELD);
+        decoded = new DecodedEntry(
+                CommittedEntry.decodeEntry(position, effects, isInOverflow || overflowOffset == NO_OFFSET),
+                effects.size());
+        decodedBytes += decoded.estimateHeapBytes();
+        while (decodedBytes > MAX_DECODED_BYTES && !decodedEntries.isEmpty()) {
+            decodedBytes -= decodedEntries.pollFirstEntry().getValue().estimateHeapBytes();
+        }
+        decodedEntries.put(recordOffset, decoded);
+        return decoded;
     }
 
     private static ByteString readPayload(ByteRing ring, long lengthOffset) {

@@ -15,14 +15,17 @@ import org.jspecify.annotations.Nullable;
  * mutations, so equal ranges share a result, and other work has a budget for each tick. One item may always exceed it.
  */
 final class RangeSelector {
-    /** In key comparisons: about 10 ms of the event loop. */
-    static final int BUDGET_PER_TICK = 500_000;
+    /** In mutations that are compared or kept: about 40 ms of the event loop, or 16 MB. */
+    static final int BUDGET_PER_TICK = 2_000_000;
 
     /** The cost of a mutation that is allocated, and not only compared. */
-    static final int ALLOCATION_COST = 8;
+    private static final int ALLOCATION_COST = 8;
 
-    /** A change of up to this many mutations costs less than the rest of its response, and is not charged. */
+    /** A result of up to this many mutations costs less than the rest of its response, and is not charged. */
     private static final int MAX_FREE_MUTATIONS = 16;
+
+    /** The comparisons of a change up to this size are not charged, so that ordinary watches are never refused. */
+    private static final int MAX_FREE_COMPARISONS = 1_024;
 
     private record Selection(Change change, KeyRange range, Change result) {}
 
@@ -32,16 +35,6 @@ final class RangeSelector {
     void refillBudget() {
         remainingBudget = BUDGET_PER_TICK;
         lastSelection = null;
-    }
-
-    boolean hasBudget() {
-        return remainingBudget > 0;
-    }
-
-    void chargeDecoding(Change change) {
-        if (change.getMutationsCount() > MAX_FREE_MUTATIONS) {
-            remainingBudget -= (long) ALLOCATION_COST * change.getMutationsCount();
-        }
     }
 
     /** Returns null if the budget is used up. */
@@ -56,8 +49,8 @@ final class RangeSelector {
                 && lastSelection.range().equals(range)) {
             return lastSelection.result();
         }
-        boolean isFree = change.getMutationsCount() <= MAX_FREE_MUTATIONS;
-        if (!isFree && !hasBudget()) {
+        boolean isLarge = change.getMutationsCount() > MAX_FREE_COMPARISONS;
+        if (isLarge && remainingBudget <= 0) {
             return null;
         }
         List<Mutation> mutations = new ArrayList<>();
@@ -75,15 +68,21 @@ final class RangeSelector {
                 mutations.add(mutation);
             }
         }
+        boolean isWhole = clippedCount == 0 && mutations.size() == change.getMutationsCount();
         boolean isMerged = clippedCount > MAX_FREE_MUTATIONS;
-        Change result = Change.newBuilder()
-                .setPosition(change.getPosition())
-                .addAllMutations(isMerged ? mergeMutations(mutations) : mutations)
-                .build();
-        if (!isFree) {
+        if (isLarge || (!isWhole && mutations.size() > MAX_FREE_MUTATIONS)) {
+            if (remainingBudget <= 0) {
+                return null;
+            }
             remainingBudget -= change.getMutationsCount() + (isMerged ? (long) ALLOCATION_COST * mutations.size() : 0);
-            lastSelection = new Selection(change, range, result);
         }
+        Change result = isWhole
+                ? change
+                : Change.newBuilder()
+                        .setPosition(change.getPosition())
+                        .addAllMutations(isMerged ? mergeMutations(mutations) : mutations)
+                        .build();
+        lastSelection = new Selection(change, range, result);
         return result;
     }
 

@@ -92,16 +92,12 @@ final class Watch {
         } else if (response == null || (!response.hasError() && responseBytes < MAX_RESPONSE_BYTES)) {
             Change change = selector.trySelectRange(entry.change(), range);
             if (change == null) {
-                reportOverload();
+                // The caller's next request reads the entry from the history.
+                reportError(ErrorCode.OVERLOADED, "The node is selecting large changes for other watches");
             } else {
                 addChange(change, entry.hasValues());
             }
         }
-    }
-
-    /** The caller's next request reads the entries from the history. */
-    void reportOverload() {
-        reportError(ErrorCode.OVERLOADED, "The node is selecting large changes for other watches");
     }
 
     private void addChange(Change change, boolean hasValues) {

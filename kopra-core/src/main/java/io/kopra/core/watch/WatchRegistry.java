@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The waiting watches of a node. They are keyed by group id and refer to no replica, so a watched group may leave the
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class WatchRegistry {
     /** A replica's committed log: its first and last client position, and the last entry's offset in the history. */
     public record LogEnd(long firstPosition, long position, long historyOffset) {}
-
-    private record HistoryRange(String groupId, long afterPosition, LogEnd logEnd) {}
 
     /** At the limit, a watch that has waited this long, about 30 s by default, yields its slot. */
     static final int MIN_WAIT_TICKS = 160;
@@ -38,11 +35,6 @@ public final class WatchRegistry {
     private final LinkedHashMap<Watch, Long> startTicksByWatch = new LinkedHashMap<>();
     private long nextWatchId;
     private long tickCount;
-
-    /** The watchers of one group tend to ask for the same entries, and copying a large one for each stalls the loop. */
-    private @Nullable HistoryRange lastReadRange;
-
-    private List<CommittedEntry> lastReadEntries = List.of();
 
     public WatchRegistry(ChangeHistory history, int maxWatchCount) {
         this.history = history;
@@ -143,24 +135,14 @@ public final class WatchRegistry {
     }
 
     private void readHistory(Watch watch, LogEnd logEnd) {
-        long position = watch.getNextPosition() - 1;
-        HistoryRange range = new HistoryRange(watch.getGroupId(), position, logEnd);
-        boolean isDecoded = range.equals(lastReadRange);
-        if (!isDecoded) {
-            if (!selector.hasBudget()) {
-                watch.reportOverload();
-                return;
-            }
-            lastReadRange = range;
-            lastReadEntries = history.readEntries(
-                    watch.getGroupId(), logEnd.position(), logEnd.historyOffset(), position, Watch.MAX_RESPONSE_BYTES);
-        }
-        lastReadEntries.forEach(entry -> watch.addEntry(entry, selector));
-        if (!isDecoded) {
-            // This follows the selection, so that a watch that has decoded entries can also select one.
-            lastReadEntries.forEach(entry -> selector.chargeDecoding(entry.change()));
-        }
-        if (lastReadEntries.isEmpty()) {
+        List<CommittedEntry> entries = history.readEntries(
+                watch.getGroupId(),
+                logEnd.position(),
+                logEnd.historyOffset(),
+                watch.getNextPosition() - 1,
+                Watch.MAX_RESPONSE_BYTES);
+        entries.forEach(entry -> watch.addEntry(entry, selector));
+        if (entries.isEmpty()) {
             watch.skipEntries(logEnd.position());
         }
     }

@@ -264,6 +264,29 @@ class WatchRegistryTest {
         assertThat(registry.getWatchCount()).isEqualTo(3);
     }
 
+    @Test
+    void neverRefusesLaggingWatchesThatSelectFewRowsOfOrdinaryCommits() {
+        registry = new WatchRegistry(new ChangeHistory(16 << 20, new Random(1)), 1_000);
+        IntStream.range(0, 300).forEach(_ -> commitEntry(createImport(48)));
+
+        for (int index = 0; index < 300; index++) {
+            addWatch(createRangeWatch("k" + index % 48, "k" + index % 48 + "!").setAfterPosition(index % 7));
+        }
+
+        assertThat(responses.stream().map(Response::getPosition)).hasSize(300).containsOnly(300L);
+    }
+
+    @Test
+    void watchesAtDifferentPositionsShareDecodedEntries() {
+        commitEntry(createPut("a", "1"));
+        commitEntry(createPut("b", "2"));
+
+        addWatch(0);
+        addWatch(1);
+
+        assertThat(responses.get(1).getChanges(0)).isSameAs(responses.get(0).getChanges(1));
+    }
+
     private static CommitRequest.Builder createImport(int rowCount) {
         CommitRequest.Builder commit = TestCalls.createCommit();
         for (int index = 0; index < rowCount; index++) {

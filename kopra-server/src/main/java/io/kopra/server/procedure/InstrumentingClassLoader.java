@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 
 import com.google.common.io.Resources;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
@@ -26,10 +27,14 @@ import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.security.CodeSource;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the classes of procedure jars, with calls of {@link Checkpoints} at loops, array allocations and exits. */
 final class InstrumentingClassLoader extends URLClassLoader {
@@ -45,6 +50,26 @@ final class InstrumentingClassLoader extends URLClassLoader {
 
     InstrumentingClassLoader(List<URL> jars, ClassLoader parent) {
         super(jars.toArray(URL[]::new), parent);
+    }
+
+    @Override
+    public @Nullable URL findResource(String name) {
+        try {
+            Enumeration<URL> urls = findResources(name);
+            return urls.hasMoreElements() ? urls.nextElement() : null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Ignores the originals that an absolute entry of a copy's {@code Class-Path} leads to. Those have copies too. */
+    @Override
+    public Enumeration<URL> findResources(String name) throws IOException {
+        List<URL> urls = Collections.list(super.findResources(name));
+        urls.removeIf(url -> Arrays.stream(getURLs())
+                .map(URL::toString)
+                .noneMatch(root -> url.toString().startsWith(root.endsWith("/") ? root : "jar:" + root + "!/")));
+        return Collections.enumeration(urls);
     }
 
     @Override

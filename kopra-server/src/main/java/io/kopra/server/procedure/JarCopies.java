@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class JarCopies {
 
     /**
      * Makes {@code directory} hold exactly the copies of {@code jars} and of the jars on their {@code Class-Path}, and
-     * returns them in class path order. An intact copy is kept, so a restart needs no free space.
+     * returns them in class path order, with the directories on those class paths. An intact copy is kept, so a restart needs no free space.
      */
     static List<Path> copyJars(List<Path> jars, Path directory) throws IOException {
         if (jars.isEmpty() && Files.notExists(directory)) {
@@ -55,11 +56,21 @@ final class JarCopies {
                 return;
             }
             libraries = listLibraries(jar, file.getManifest());
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (IOException e) {
             throw new IOException("Cannot read the procedure jar " + jar + ": " + e, e);
         }
         for (Path library : libraries) {
-            addJar(library, directory, copiesByOriginal);
+            if (Files.isDirectory(library)) {
+                // A directory holds resources, which a procedure may expect to change.
+                copiesByOriginal.putIfAbsent(library, library);
+                continue;
+            }
+            try {
+                addJar(library, directory, copiesByOriginal);
+            } catch (IOException e) {
+                Logger.getLogger(JarCopies.class.getPackageName())
+                        .warning("Skipping an entry of the Class-Path of %s: %s".formatted(jar, e.getMessage()));
+            }
         }
     }
 
@@ -73,11 +84,18 @@ final class JarCopies {
                 : Splitter.on(' ')
                         .omitEmptyStrings()
                         .splitToStream(classPath)
-                        .map(jarUri::resolve)
-                        .filter(uri -> "file".equals(uri.getScheme()))
-                        .map(Path::of)
-                        .filter(Files::isRegularFile)
+                        .flatMap(entry -> resolveEntry(jarUri, entry))
+                        .filter(Files::exists)
                         .toList();
+    }
+
+    private static Stream<Path> resolveEntry(URI jarUri, String entry) {
+        try {
+            URI uri = jarUri.resolve(entry);
+            return "file".equals(uri.getScheme()) ? Stream.of(Path.of(uri)) : Stream.empty();
+        } catch (IllegalArgumentException _) {
+            return Stream.empty();
+        }
     }
 
     private static void copyJar(Path jar, Path copy) throws IOException {

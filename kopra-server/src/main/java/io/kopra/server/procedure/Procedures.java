@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URL;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ public final class Procedures implements Closeable {
         List<URL> urls = new ArrayList<>();
         for (Path jar : jars) {
             // A class loader skips a file that it cannot read.
-            try (JarFile _ = new JarFile(jar.toFile())) {
+            try (JarFile _ = Files.isDirectory(jar) ? null : new JarFile(jar.toFile())) {
                 urls.add(jar.toUri().toURL());
             } catch (IOException e) {
                 throw new IOException("Cannot read the procedure jar " + jar + ": " + e, e);

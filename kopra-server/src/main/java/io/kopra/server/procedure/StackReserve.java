@@ -37,21 +37,24 @@ final class StackReserve {
     private static final ThreadLocal<StackReserve> CURRENT_RESERVE = ThreadLocal.withInitial(StackReserve::new);
 
     private final MemorySegment buffer = Arena.ofAuto().allocate(BUFFER_BYTES, Long.BYTES);
-    private final long minStackPointer;
+    private long lowAddress;
+    private long sizeBytes;
 
     static {
         checkFreeStack();
     }
 
-    private StackReserve() {
+    private StackReserve() {}
+
+    private void readStackBounds() {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment lowAddress = arena.allocate(JAVA_LONG);
-            MemorySegment sizeBytes = arena.allocate(JAVA_LONG);
+            MemorySegment addressResult = arena.allocate(JAVA_LONG);
+            MemorySegment sizeResult = arena.allocate(JAVA_LONG);
             checkStatus((int) PTHREAD_GETATTR.invokeExact((long) PTHREAD_SELF.invokeExact(), buffer));
-            checkStatus((int) PTHREAD_ATTR_GETSTACK.invokeExact(buffer, lowAddress, sizeBytes));
+            checkStatus((int) PTHREAD_ATTR_GETSTACK.invokeExact(buffer, addressResult, sizeResult));
             checkStatus((int) PTHREAD_ATTR_DESTROY.invokeExact(buffer));
-            minStackPointer =
-                    lowAddress.get(JAVA_LONG, 0) + Math.min(RESERVED_BYTES, sizeBytes.get(JAVA_LONG, 0) * 3 / 4);
+            lowAddress = addressResult.get(JAVA_LONG, 0);
+            sizeBytes = sizeResult.get(JAVA_LONG, 0);
         } catch (Throwable e) {
             throw rethrowUnchecked(e);
         }
@@ -70,7 +73,12 @@ final class StackReserve {
         } catch (Throwable e) {
             throw rethrowUnchecked(e);
         }
-        if (reserve.buffer.get(JAVA_LONG, STACK_POINTER_OFFSET) < reserve.minStackPointer) {
+        long stackPointer = reserve.buffer.get(JAVA_LONG, STACK_POINTER_OFFSET);
+        if (stackPointer < reserve.lowAddress || stackPointer >= reserve.lowAddress + reserve.sizeBytes) {
+            // This is the thread's first check, or it is a virtual thread that has moved to another carrier.
+            reserve.readStackBounds();
+        }
+        if (stackPointer - reserve.lowAddress < Math.min(RESERVED_BYTES, reserve.sizeBytes * 3 / 4)) {
             throw new StackOverflowError("Too little stack is left for a read");
         }
     }

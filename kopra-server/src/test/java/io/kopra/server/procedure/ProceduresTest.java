@@ -12,9 +12,12 @@ import io.kopra.api.Transaction;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -117,6 +120,30 @@ public class ProceduresTest {
         assertThat(JarCopies.copyJars(List.of(library), copyDirectory)).containsExactly(copies.getLast());
         assertThat(copies.getLast()).hasSameBinaryContentAs(library);
         assertThat(copies.getFirst()).doesNotExist();
+    }
+
+    @Test
+    void keepsTheMeaningOfEachKindOfClassPathEntry() throws IOException {
+        Path library = writeJar(directory, Echo.class.getName());
+        Files.writeString(Files.createDirectory(directory.resolve("conf")).resolve("setting"), "value");
+        Files.writeString(directory.resolve("bom.pom"), "no archive");
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, "conf/ bom.pom ${version}.jar " + library);
+        Path jar = directory.resolve("main.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        List<URL> urls = new ArrayList<>();
+        for (Path copy : JarCopies.copyJars(List.of(jar), directory.resolve("copies %"))) {
+            urls.add(copy.toUri().toURL());
+        }
+
+        try (var loader = new InstrumentingClassLoader(urls, ClassLoader.getPlatformClassLoader())) {
+            assertThat(loader.getResourceAsStream("setting")).hasContent("value");
+            assertThat(Collections.list(loader.getResources("META-INF/services/" + Procedure.class.getName())))
+                    .singleElement()
+                    .asString()
+                    .contains("/copies");
+        }
     }
 
     public static Path writeJar(Path directory, String className) throws IOException {

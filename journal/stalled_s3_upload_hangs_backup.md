@@ -27,7 +27,7 @@ Using `--timeout` for uploads would fail a pack on a slow link with a value that
 
 ## Cost
 
-An upload of 4 MiB needs 70 KB/s. Each operation changes threads once.
+An upload of 4 MiB needed 70 KB/s, which was [a bug](slow_s3_link_never_stores_a_pack.md); the timeout now follows progress. Each operation changes threads once.
 
 ## Tests
 

@@ -23,7 +23,9 @@ import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class BackupCreator {
     /** {@code isResumed} means that the backup has the cut of an earlier command, which had stopped. */
     public record Result(BackupManifest manifest, boolean isResumed) {}
+
+    private static final int MAX_START_ATTEMPTS = 3;
+    private static final Duration START_RETRY_DELAY = Duration.ofMillis(500);
 
     private final ClusterControl control;
     private final Repository repository;
@@ -56,7 +61,7 @@ public final class BackupCreator {
         BackupManifest.Builder manifest = createManifest(control.getShardMap(), repository.readCatalog())
                 .setShardCount(1)
                 .setShardsPerPartition(1);
-        repository.startBackup(manifest.build());
+        storeStartedManifest(manifest);
         PartitionIndex index = new PartitionExecutor(control, runner)
                 .copyGroups(
                         repository,
@@ -228,12 +233,29 @@ public final class BackupCreator {
             manifest.setShardsPerPartition(Math.min(
                     manifest.getShardsPerPartition(),
                     new PartitionLister(control).chooseShardsPerPartition(PartitionExecutor.LISTING)));
-            repository.startBackup(manifest.build());
+            storeStartedManifest(manifest);
         } catch (RuntimeException exception) {
             endCut(runId);
             throw exception;
         }
         return manifest.build();
+    }
+
+    /** Each attempt has a new, greater id, which it sets in {@code manifest}. See {@link Repository#startBackup}. */
+    private void storeStartedManifest(BackupManifest.Builder manifest) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                repository.startBackup(manifest.build());
+                return;
+            } catch (UncheckedIOException exception) {
+                if (attemptCount == MAX_START_ATTEMPTS) {
+                    throw exception;
+                }
+                ConcurrentTasks.sleepFor(START_RETRY_DELAY);
+                long createdMillis = manifest.getCreatedMillis() + 1;
+                manifest.setCreatedMillis(createdMillis).setBackupId(BackupIds.generateId(createdMillis));
+            }
+        }
     }
 
     /** Returns the partition's totals and index id. */

@@ -124,7 +124,7 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
     private static PartitionIndex readBaseIndex(Repository repository, PartitionTask work, ShardMap shardMap) {
         BaseIndex base = work.getBase();
         IndexName name = new IndexName(base.getBackupId(), base.getPartition(), base.getIndexId());
-        PartitionIndex index = work.hasBase() ? BackupException.findIntact(() -> repository.findIndex(name)) : null;
+        PartitionIndex index = work.hasBase() ? BackupException.findReadable(() -> repository.findIndex(name)) : null;
         Partition enclosing = new Partition(base.getPartition(), base.getFirstShard(), base.getEndShard());
         return index != null && index.getRecoveryCount() == sumRecoveryCounts(shardMap, enclosing)
                 ? index

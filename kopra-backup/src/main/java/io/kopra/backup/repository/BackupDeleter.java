@@ -5,6 +5,7 @@ import io.kopra.api.proto.GarbageList;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.HashSet;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Deletes a backup by writing its tombstone, and then removes the objects that no other backup uses, including those
  * that earlier deletes have left. It may stop or pause at any point, and run beside any other command. {@link
  * BackupWriter} has the reason.
+ *
+ * <p>A full repository refuses the tombstone and the garbage list. The delete then removes the manifests instead, and
+ * removes packs only while every backup is finished.
  */
 public record BackupDeleter(Repository repository) {
     private static final int MAX_CONCURRENT_DELETES = 32;
@@ -28,15 +32,28 @@ public record BackupDeleter(Repository repository) {
     /** Refuses to delete a finished backup while another may be running, which probably reuses its packs. */
     public Result deleteBackup(String backupId) {
         Repository.Catalog catalog = repository.readCatalog();
-        if (!catalog.ids().contains(backupId) && !catalog.deletedIds().contains(backupId)) {
+        if (!catalog.ids().contains(backupId)
+                && !catalog.deletedIds().contains(backupId)
+                && repository.listIndexNames().stream()
+                        .noneMatch(name -> name.backupId().equals(backupId))) {
             throw repository.createNotFoundException(Repository.STARTED, backupId);
         }
         boolean isFinished = catalog.finishedIds().contains(backupId);
         if (isFinished) {
             checkNoBackupIsRunning(catalog);
         }
-        repository.putMarker(Repository.DELETED + "/" + backupId);
+        try {
+            repository.putMarker(Repository.DELETED + "/" + backupId);
+        } catch (UncheckedIOException _) {
+            // In this order, because a command checks its started manifest after it has written the finished one.
+            repository.store().deleteObject(Repository.STARTED + "/" + backupId);
+            repository.store().deleteObject(Repository.FINISHED + "/" + backupId);
+        }
         removeDeletedBackups();
+        if (repository.hasBackup(backupId)) {
+            throw new BackupException(
+                    "UNAVAILABLE", "Backup %s finished during its delete; repeat the delete".formatted(backupId));
+        }
         int packCount;
         try {
             packCount = removeUnusedPacks();
@@ -103,10 +120,8 @@ public record BackupDeleter(Repository repository) {
         excludeUsedPacks(unusedIds, readNames);
         if (!unusedIds.isEmpty()) {
             String listName = Repository.formatNumberedName(Repository.GARBAGE, new SecureRandom().nextLong());
-            repository.putMessage(
-                    listName, GarbageList.newBuilder().addAllPackIds(unusedIds).build());
             try {
-                excludeUsedPacks(unusedIds, readNames);
+                confirmUnusedPacks(listName, unusedIds, readNames);
             } catch (BackupException exception) {
                 repository.store().deleteObject(listName);
                 throw exception;
@@ -124,6 +139,40 @@ public record BackupDeleter(Repository repository) {
         return unusedIds.size();
     }
 
+    /** Removes from {@code packIds} each pack that a backup uses, or with which one can still finish. */
+    private void confirmUnusedPacks(String listName, Set<Long> packIds, Set<IndexName> readNames) {
+        try {
+            repository.putMessage(
+                    listName, GarbageList.newBuilder().addAllPackIds(packIds).build());
+        } catch (UncheckedIOException exception) {
+            // A backup that starts after the second catalog uses only new packs, and those of the backups in it.
+            Set<String> backupIds = listIdsIfAllFinished(exception);
+            excludeUsedPacks(packIds, readNames);
+            if (!listIdsIfAllFinished(exception).equals(backupIds)) {
+                throw new BackupException(
+                        "UNAVAILABLE",
+                        "The garbage list was not written (%s), and another command has changed the backups"
+                                .formatted(exception.getMessage()));
+            }
+            return;
+        }
+        excludeUsedPacks(packIds, readNames);
+    }
+
+    /** Unlike {@link #checkNoBackupIsRunning}, assumes that any unfinished backup is running. */
+    private Set<String> listIdsIfAllFinished(UncheckedIOException writeFailure) {
+        Repository.Catalog catalog = repository.readCatalog();
+        for (String backupId : catalog.ids()) {
+            if (!catalog.finishedIds().contains(backupId)) {
+                throw new BackupException(
+                        "UNAVAILABLE",
+                        "The garbage list was not written (%s), and backup %s is unfinished; delete that backup"
+                                .formatted(writeFailure.getMessage(), backupId));
+            }
+        }
+        return catalog.ids();
+    }
+
     /** The delete that wrote a list may only be paused, so the list stays while one of its packs exists. */
     private boolean isObsolete(long listId, Set<Long> existingPackIds) {
         List<Long> packIds = BackupException.findIntact(() -> repository.readGarbageList(listId));
@@ -135,6 +184,14 @@ public record BackupDeleter(Repository repository) {
      * manifest names, which a command that is about to finish the backup may have chosen.
      */
     private void excludeUsedPacks(Set<Long> packIds, Set<IndexName> readNames) {
+        try {
+            excludeIndexedPacks(packIds, readNames);
+        } catch (UncheckedIOException exception) {
+            throw new BackupException("IO_ERROR", "A manifest or index is unreadable: " + exception.getMessage());
+        }
+    }
+
+    private void excludeIndexedPacks(Set<Long> packIds, Set<IndexName> readNames) {
         Set<IndexName> names = new HashSet<>(repository.listIndexNames());
         Repository.Catalog catalog = repository.readCatalog();
         checkNoBackupIsRunning(catalog);

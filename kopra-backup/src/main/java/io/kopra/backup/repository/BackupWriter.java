@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -132,7 +133,10 @@ public final class BackupWriter {
 
     private List<BackupManifest> readBaseManifests() {
         Repository.Catalog catalog = repository.readCatalog();
+        // A backup without a started manifest may be the target of a delete that has no garbage list.
+        Set<String> startedIds = repository.listIds(Repository.STARTED);
         return started.getBaseBackupIdsList().stream()
+                .filter(startedIds::contains)
                 .filter(catalog.ids()::contains)
                 .flatMap(baseId -> Stream.ofNullable(repository.findIntactManifest(catalog, baseId)))
                 .toList();
@@ -163,7 +167,7 @@ public final class BackupWriter {
     }
 
     private Stream<PartitionIndex> readIntactIndex(IndexName name) {
-        return Stream.ofNullable(BackupException.findIntact(() -> repository.findIndex(name)));
+        return Stream.ofNullable(BackupException.findReadable(() -> repository.findIndex(name)));
     }
 
     private BackupManifest finishBackup(List<BackupManifest> partitionTotals) {

@@ -15,6 +15,7 @@ import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ObjectStore;
 import io.kopra.backup.storage.ZipStore;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,6 +68,8 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         NavigableSet<String> ids = listIds(STARTED);
         NavigableSet<String> finishedIds = listIds(FINISHED);
         Set<String> deletedIds = listIds(DELETED);
+        finishedIds.removeIf(
+                backupId -> !ids.contains(backupId) && !deletedIds.contains(backupId) && isOrphanManifest(backupId));
         ids.addAll(finishedIds);
         ids.removeAll(deletedIds);
         finishedIds.removeAll(deletedIds);
@@ -81,8 +84,12 @@ public record Repository(ObjectStore store) implements AutoCloseable {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /**
+     * After a failure, the caller must use another id: a duplicate of this write could otherwise undo a delete that has
+     * no tombstone.
+     */
     public void startBackup(BackupManifest manifest) {
-        putMessage(STARTED + "/" + manifest.getBackupId(), manifest);
+        store.putObjectOnce(STARTED + "/" + manifest.getBackupId(), ByteString.copyFrom(Frames.encodeFrame(manifest)));
     }
 
     /** Checks nothing, which suits only a file. See {@link BackupWriter}. */
@@ -93,7 +100,22 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     /** Returns whether the backup was started here, and is not deleted. */
     public boolean hasBackup(String backupId) {
         // In this order, because a delete removes the tombstone last.
-        return !hasObject(DELETED, backupId) && (hasObject(STARTED, backupId) || hasObject(FINISHED, backupId));
+        return !hasObject(DELETED, backupId)
+                && (hasObject(STARTED, backupId) || (hasObject(FINISHED, backupId) && !isOrphanManifest(backupId)));
+    }
+
+    /** Returns whether the finished manifest arrived after a delete had removed the started one and an index. */
+    private boolean isOrphanManifest(String backupId) {
+        Boolean hasStartedManifest = BackupException.findReadable(() -> hasObject(STARTED, backupId));
+        if (hasStartedManifest == null || hasStartedManifest) {
+            return false;
+        }
+        BackupManifest manifest = BackupException.findIntact(() -> findManifest(FINISHED, backupId));
+        return manifest != null
+                && Partition.listPartitions(manifest).stream()
+                        .map(partition ->
+                                IndexName.getName(manifest, partition.index()).formatName())
+                        .anyMatch(name -> store.readRange(name, 0, 1) == null);
     }
 
     /** Throws {@link BackupException} if the backup was never started here, or is deleted. */
@@ -107,10 +129,10 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         return BackupIds.isValidId(backupId) && store.readObject(directoryName + "/" + backupId) != null;
     }
 
-    /** Returns the manifest of a backup in {@code catalog}, or null if it is damaged or was deleted since. */
+    /** Returns the manifest of a backup in {@code catalog}, or null if it is damaged, unreadable or was deleted since. */
     public @Nullable BackupManifest findIntactManifest(Catalog catalog, String backupId) {
         String directoryName = catalog.finishedIds().contains(backupId) ? FINISHED : STARTED;
-        return BackupException.findIntact(() -> findManifest(directoryName, backupId));
+        return BackupException.findReadable(() -> findManifest(directoryName, backupId));
     }
 
     /** Returns a finished backup, or the latest one if {@code backupId} is null. */
@@ -123,7 +145,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
             return openBackup(finishedIds.getLast());
         }
         BackupManifest manifest = hasObject(DELETED, backupId) ? null : findManifest(FINISHED, backupId);
-        if (manifest == null) {
+        if (manifest == null || isOrphanManifest(backupId)) {
             throw createNotFoundException(FINISHED, backupId);
         }
         return new Backup(this, manifest);
@@ -194,7 +216,13 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         String name = formatPackName(packId);
         int firstOffset = extents.getFirst().getOffset();
         int length = extents.stream().mapToInt(ChunkExtent::getLength).sum();
-        byte[] frames = store.readRange(name, firstOffset, length);
+        byte[] frames;
+        try {
+            frames = store.readRange(name, firstOffset, length);
+        } catch (UncheckedIOException exception) {
+            String message = describeObject(name) + " is unreadable: " + exception.getMessage() + recordDamage(packId);
+            throw new UncheckedIOException(message, new IOException(message, exception));
+        }
         if (frames == null) {
             throw BackupException.createDamageException(describeObject(name), "it is missing");
         }
@@ -213,18 +241,22 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         return messages;
     }
 
-    /** Marks the pack if the reader may write to the repository, and returns the exception to throw. */
     private BackupException reportDamage(long packId, String problem) {
-        String advice = "";
+        return BackupException.createDamageException(
+                describeObject(formatPackName(packId)), problem + recordDamage(packId));
+    }
+
+    /** Marks the pack if the reader may write to the repository. Otherwise returns advice for the error message. */
+    private String recordDamage(long packId) {
         try {
             if (!(store instanceof ZipStore)) {
                 markDamaged(packId);
             }
+            return "";
         } catch (UncheckedIOException exception) {
-            advice = ". The damage could not be recorded (%s), so create the next backup with --full"
+            return ". The damage could not be recorded (%s), so create the next backup with --full"
                     .formatted(exception.getMessage());
         }
-        return BackupException.createDamageException(describeObject(formatPackName(packId)), problem + advice);
     }
 
     /** Reads the whole pack, and returns whether it is intact. Marks it if it is damaged. */

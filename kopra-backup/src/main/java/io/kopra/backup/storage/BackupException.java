@@ -1,5 +1,6 @@
 package io.kopra.backup.storage;
 
+import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,15 @@ public final class BackupException extends RuntimeException {
                 return null;
             }
             throw exception;
+        }
+    }
+
+    /** Like {@link #findIntact}, but also null after an I/O error. The caller must not take null to mean "absent". */
+    public static <T> @Nullable T findReadable(Supplier<@Nullable T> reader) {
+        try {
+            return findIntact(reader);
+        } catch (UncheckedIOException _) {
+            return null;
         }
     }
 

@@ -20,15 +20,26 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Applies a blocking function to many items, on virtual threads. Unlike with a stream, a slow item delays no other. */
 public final class ConcurrentTasks {
+    private static final int POLLS_PER_TIMEOUT = 8;
+
+    /** The failure of {@link #callWithProgressTimeout}. */
+    static final class ProgressTimeoutException extends UncheckedIOException {
+        private static final long serialVersionUID = 1L;
+
+        ProgressTimeoutException(String message) {
+            super(message, new IOException(message));
+        }
+    }
+
     private ConcurrentTasks() {}
 
     public static <T> void runForEach(List<T> items, int maxConcurrency, Consumer<T> action) {
@@ -92,21 +103,21 @@ public final class ConcurrentTasks {
      * progressCount} is unchanged for {@code timeout}.
      */
     public static <T> T callWithProgressTimeout(
-            ExecutorService executor, Callable<T> call, AtomicLong progressCount, Duration timeout, Object subject) {
+            ExecutorService executor, Callable<T> call, LongSupplier progressCount, Duration timeout, Object subject) {
         Future<T> result = executor.submit(call);
         try {
             return callBlocking(() -> {
-                while (true) {
-                    long previousCount = progressCount.get();
+                int idlePollCount = 0;
+                while (idlePollCount < POLLS_PER_TIMEOUT) {
+                    long previousCount = progressCount.getAsLong();
                     try {
-                        return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+                        return result.get(timeout.toNanos() / POLLS_PER_TIMEOUT, TimeUnit.NANOSECONDS);
                     } catch (TimeoutException _) {
-                        if (progressCount.get() == previousCount) {
-                            throw new UncheckedIOException(new IOException(
-                                    "%s made no progress for %d s".formatted(subject, timeout.toSeconds())));
-                        }
+                        idlePollCount = progressCount.getAsLong() == previousCount ? idlePollCount + 1 : 0;
                     }
                 }
+                throw new ProgressTimeoutException(
+                        "%s made no progress within its timeout of %d s".formatted(subject, timeout.toSeconds()));
             });
         } finally {
             result.cancel(true);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -26,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ final class DirectoryStore implements ObjectStore {
         T call(Runnable progressListener) throws IOException;
     }
 
+    private final AtomicLong totalProgressCount = new AtomicLong();
     private final Path root;
     private final Duration timeout;
 
@@ -64,7 +67,7 @@ final class DirectoryStore implements ObjectStore {
 
     @Override
     public void putObject(String name, ByteString content) {
-        callFileSystem(name, _ -> {
+        callFileSystem(name, progressListener -> {
             Path file = root.resolve(name);
             Path directory = requireNonNull(file.getParent());
             checkVolumeIsMounted();
@@ -73,9 +76,14 @@ final class DirectoryStore implements ObjectStore {
             try {
                 Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-rw----"));
                 try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-                    content.writeTo(output);
+                    for (int offset = 0; offset < content.size(); offset += ProgressInputStream.MAX_READ_BYTES) {
+                        int endOffset = Math.min(offset + ProgressInputStream.MAX_READ_BYTES, content.size());
+                        output.write(content.substring(offset, endOffset).toByteArray());
+                        progressListener.run();
+                    }
                 }
                 syncFile(temporaryFile);
+                progressListener.run();
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             } finally {
                 Files.deleteIfExists(temporaryFile);
@@ -93,11 +101,11 @@ final class DirectoryStore implements ObjectStore {
 
     @Override
     public byte @Nullable [] readRange(String name, int offset, int length) {
-        Optional<byte[]> bytes = callFileSystem(name, _ -> {
+        Optional<byte[]> bytes = callFileSystem(name, progressListener -> {
             try (FileChannel channel = FileChannel.open(root.resolve(name))) {
                 recordDirectory(name);
-                return Optional.of(
-                        Channels.newInputStream(channel.position(offset)).readNBytes(length));
+                InputStream input = Channels.newInputStream(channel.position(offset));
+                return Optional.of(new ProgressInputStream(input, progressListener).readNBytes(length));
             } catch (NoSuchFileException _) {
                 checkVolumeIsMounted();
                 return Optional.empty();
@@ -158,6 +166,11 @@ final class DirectoryStore implements ObjectStore {
     }
 
     @Override
+    public long getProgressCount() {
+        return totalProgressCount.get();
+    }
+
+    @Override
     public void close() {
         fileThreads.shutdown();
     }
@@ -176,15 +189,20 @@ final class DirectoryStore implements ObjectStore {
 
     private <T> T callFileSystem(String name, FileOperation<T> operation) {
         AtomicLong progressCount = new AtomicLong();
+        Runnable progressListener = () -> progressCount.set(totalProgressCount.incrementAndGet());
         Callable<T> call = () -> {
+            progressListener.run();
             try {
-                return operation.call(progressCount::incrementAndGet);
+                return operation.call(progressListener);
             } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
+                String message = root.resolve(name) + ": " + exception;
+                throw new UncheckedIOException(message, new IOException(message, exception));
             }
         };
+        // An operation that waits for a thread depends on the progress of the others.
+        LongSupplier readProgress = () -> progressCount.get() == 0 ? totalProgressCount.get() : progressCount.get();
         return ConcurrentTasks.callWithProgressTimeout(
-                fileThreads, call, progressCount, timeout, "The operation on " + root.resolve(name));
+                fileThreads, call, readProgress, timeout, "The operation on " + root.resolve(name));
     }
 
     private void recordDirectory(String objectName) {

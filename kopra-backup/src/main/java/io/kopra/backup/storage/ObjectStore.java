@@ -25,6 +25,16 @@ public interface ObjectStore extends AutoCloseable {
     /** Creates or replaces the object, atomically and durably. */
     void putObject(String name, ByteString content);
 
+    /** Like {@link #putObject}, but sends one request, so no duplicate of a successful write can take effect later. */
+    default void putObjectOnce(String name, ByteString content) {
+        putObject(name, content);
+    }
+
+    /** Returns a number that increases while the store's uploads make progress. */
+    default long getProgressCount() {
+        return 0;
+    }
+
     /** Returns null if there is no such object. */
     byte @Nullable [] readObject(String name);
 

@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,9 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -31,14 +35,16 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A prefix of an S3-compatible bucket. The endpoint, region and credentials are explicit, and never discovered. */
 final class S3Store implements ObjectStore {
-    /** For each attempt. The HTTP client's own timeout applies only to reads of the socket. */
+    /** An attempt fails if it has sent nothing for this long. The HTTP client's own timeout applies only to reads of the socket. */
     static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
 
+    private static final int MAX_UPLOAD_ATTEMPTS = 3;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     /** An interrupt ends a blocked socket operation only on a virtual thread. */
     private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
 
+    private final AtomicLong totalProgressCount = new AtomicLong();
     private final Duration uploadTimeout;
     private final S3Client client;
     private final String bucket;
@@ -70,15 +76,56 @@ final class S3Store implements ObjectStore {
 
     @Override
     public void putObject(String name, ByteString content) {
-        RequestBody body =
-                RequestBody.fromContentProvider(content::newInput, content.size(), "application/octet-stream");
-        callServer(
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                uploadObject(name, content, _ -> {});
+                return;
+            } catch (ConcurrentTasks.ProgressTimeoutException exception) {
+                if (attemptCount == MAX_UPLOAD_ATTEMPTS) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void putObjectOnce(String name, ByteString content) {
+        uploadObject(
                 name,
-                () -> client.putObject(
-                        request -> request.bucket(bucket)
-                                .key(prefix + name)
-                                .overrideConfiguration(settings -> settings.apiCallAttemptTimeout(uploadTimeout)),
-                        body));
+                content,
+                settings -> settings.addPlugin(configuration -> configuration.overrideConfiguration(
+                        overrides -> overrides.retryStrategy(AwsRetryStrategy.doNotRetry()))));
+    }
+
+    /** The HTTP client reads the body as fast as the socket accepts it. */
+    private void uploadObject(
+            String name, ByteString content, Consumer<AwsRequestOverrideConfiguration.Builder> configureRequest) {
+        AtomicLong progressCount = new AtomicLong();
+        RequestBody body = RequestBody.fromContentProvider(
+                () -> new ProgressInputStream(content.newInput(), () -> {
+                    progressCount.incrementAndGet();
+                    totalProgressCount.incrementAndGet();
+                }),
+                content.size(),
+                "application/octet-stream");
+        try {
+            ConcurrentTasks.callWithProgressTimeout(
+                    requestThreads,
+                    () -> client.putObject(
+                            request ->
+                                    request.bucket(bucket).key(prefix + name).overrideConfiguration(configureRequest),
+                            body),
+                    progressCount::get,
+                    uploadTimeout,
+                    "The upload of " + this + name);
+        } catch (SdkException exception) {
+            throw convertException(name, exception);
+        }
+    }
+
+    @Override
+    public long getProgressCount() {
+        return totalProgressCount.get();
     }
 
     @Override
@@ -157,7 +204,11 @@ final class S3Store implements ObjectStore {
         try {
             return ConcurrentTasks.callOnExecutor(requestThreads, call::get);
         } catch (SdkException exception) {
-            throw new UncheckedIOException(new IOException(this + name + ": " + exception.getMessage(), exception));
+            throw convertException(name, exception);
         }
+    }
+
+    private UncheckedIOException convertException(String name, SdkException exception) {
+        return new UncheckedIOException(new IOException(this + name + ": " + exception.getMessage(), exception));
     }
 }

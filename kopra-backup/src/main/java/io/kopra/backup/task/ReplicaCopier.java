@@ -35,7 +35,7 @@ record ReplicaCopier(TaskHost host, GroupClient client, long cutEpoch, Repositor
                         entry, view.getHead().toBuilder().mergeFrom(firstChunk).build());
                 return entry.build();
             }
-            ChunkList base = BackupException.findIntact(() -> repository.readChunkList(listed));
+            ChunkList base = BackupException.findReadable(() -> repository.readChunkList(listed));
             ChunkListWriter list = new ChunkListWriter(packs, base == null ? ChunkList.getDefaultInstance() : base);
             list.addChunk(firstChunk, OptionalLong.empty());
             for (ByteString pageToken = firstChunk.getNextPageToken(); !pageToken.isEmpty(); ) {

@@ -22,6 +22,7 @@ import io.kopra.backup.repository.StoredGroup;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.KopraClient;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class TaskExecutor {
     /** Each task fills a pack on the heap, which the garbage collector copies until it is full. */
     private static final int MAX_RUNNING_COPY_TASKS = 3;
 
-    /** Exceeds the time that the repository's own timeouts and retries allow for one pack. */
+    /** Exceeds the time that the repository's own timeouts and retries allow without progress. */
     private static final Duration COPY_PROGRESS_TIMEOUT = Duration.ofMinutes(10);
 
     /** Of all tasks, since a copy may wait for a thread or for bandwidth while others use them. */
@@ -143,7 +144,7 @@ public final class TaskExecutor {
             return ConcurrentTasks.callWithProgressTimeout(
                     copyThreads,
                     copyGroup,
-                    progressCount,
+                    () -> progressCount.get() + repository.store().getProgressCount(),
                     COPY_PROGRESS_TIMEOUT.plus(client.timeout()),
                     "The copy of group " + listed.getGroupId());
         });
@@ -157,13 +158,19 @@ public final class TaskExecutor {
     private BackupTaskResult checkPack(Repository repository, PackRecord pack) {
         awaitBandwidth(pack.getSizeBytes());
         host.awaitBandwidth(pack.getSizeBytes());
-        return repository.checkPack(pack)
-                ? BackupTaskResult.getDefaultInstance()
-                : BackupTaskResult.newBuilder()
-                        .addPacks(pack)
-                        .addNotices("Object %s is damaged; the backups that use it cannot be restored in full"
-                                .formatted(Repository.formatPackName(pack.getPackId())))
-                        .build();
+        String problem;
+        try {
+            if (repository.checkPack(pack)) {
+                return BackupTaskResult.getDefaultInstance();
+            }
+            problem = "is damaged; the backups that use it cannot be restored in full";
+        } catch (UncheckedIOException exception) {
+            problem = "could not be checked, so this backup does not reuse it: " + exception.getMessage();
+        }
+        return BackupTaskResult.newBuilder()
+                .addPacks(pack)
+                .addNotices("Object %s %s".formatted(Repository.formatPackName(pack.getPackId()), problem))
+                .build();
     }
 
     /** Checks all that a restore relies on. */

@@ -217,6 +217,102 @@ class CommitProtocolTest {
         checkBackups();
     }
 
+    @Test
+    void deleteFreesAFullRepositoryAfterAFailedCreate() {
+        BackupManifest started = createManifest(NEW_ID, BASE_ID);
+        repository.startBackup(started);
+        copyPartition(repository, started, 0, null);
+
+        assertThat(deleteWithoutWrites(repository, NEW_ID).deletedPackCount()).isEqualTo(2);
+        assertThat(deleteWithoutWrites(repository, OLDEST_ID).deletedPackCount())
+                .isEqualTo(PARTITION_COUNT);
+
+        checkBackups();
+        deleteWithoutWrites(repository, BASE_ID);
+        assertThat(store.objects()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void faultAtEachOperationOfADeleteWithoutWritesHarmsNoBackupAndLeaksNoPack(Fault fault) {
+        injectAtEachOperation(fault, faulty -> deleteWithoutWrites(faulty, BASE_ID), () -> {
+            createBackup(repository, createManifest(NEW_ID, BASE_ID, OLDEST_ID));
+            checkBackups();
+            repository.readCatalog().ids().headSet(NEW_ID).forEach(id -> deleteWithoutWrites(repository, id));
+            assertThat(store.listNames("packs")).hasSize(2 * PARTITION_COUNT);
+        });
+    }
+
+    /** Only the delete's writes fail, as if space were freed just after each. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deleteOfTheBaseWithoutWritesHarmsNoBackupInAnyInterleaving(boolean hasLaterBackup) {
+        deleteBackup(repository, OLDEST_ID);
+        if (hasLaterBackup) {
+            createBackup(repository, createManifest(LATER_ID));
+        }
+        interleaveCommands(
+                paused -> createBackup(paused, createManifest(NEW_ID, BASE_ID)),
+                paused -> deleteWithoutWrites(paused, BASE_ID),
+                () -> assertThat(reportedIds).contains(NEW_ID));
+    }
+
+    @Test
+    void deleteOfARunningBackupWithoutWritesHarmsNoBackupInAnyInterleaving() {
+        interleaveCommands(
+                paused -> createBackup(paused, createManifest(NEW_ID, BASE_ID)),
+                paused -> deleteWithoutWrites(paused, NEW_ID),
+                () -> {
+                    reportedIds.remove(NEW_ID);
+                    createBackup(repository, createManifest(LATER_ID, NEW_ID, BASE_ID));
+                });
+    }
+
+    @Test
+    void lateManifestOfABackupThatWasDeletedWithoutWritesIsIgnored() {
+        BackupManifest finished = repository.openBackup(BASE_ID).getManifest();
+        deleteWithoutWrites(repository, BASE_ID);
+
+        repository.finishBackup(finished);
+
+        assertThat(repository.readCatalog().ids()).containsExactly(OLDEST_ID);
+        assertThat(repository.hasBackup(BASE_ID)).isFalse();
+        assertThatThrownBy(() -> repository.openBackup(BASE_ID)).hasMessageContaining("has no finished backup");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"indexes/", "finished/"})
+    void readErrorInTheBaseFailsNeitherACreateNorADelete(String prefix) {
+        Repository failing =
+                new Repository(new FailingStore(store, _ -> false, name -> name.startsWith(prefix + BASE_ID)));
+
+        createBackup(failing, createManifest(NEW_ID, BASE_ID));
+        List<String> packNames = store.listNames("packs");
+
+        assertThat(deleteBackup(failing, OLDEST_ID).keptPacksReason()).contains("bad sector");
+        assertThat(store.listNames("packs")).isEqualTo(packNames);
+        checkBackups();
+        assertThat(deleteBackup(failing, BASE_ID).keptPacksReason()).isNull();
+        checkBackups();
+    }
+
+    @Test
+    void packThatAReaderCouldNotReadIsNotInherited() {
+        PartitionIndex index = repository.openBackup(BASE_ID).readIndex(0);
+        String packName = findPackName(index);
+        Repository failing = new Repository(new FailingStore(store, _ -> false, packName::equals));
+        assertThatThrownBy(() -> new StoredGroup(failing, index.getGroups(0)).readBatch(0))
+                .hasMessageContaining(packName);
+
+        createBackup(repository, createManifest(NEW_ID, BASE_ID));
+
+        assertThat(findPackName(repository.openBackup(NEW_ID).readIndex(0))).isNotEqualTo(packName);
+    }
+
+    private BackupDeleter.Result deleteWithoutWrites(Repository target, String backupId) {
+        return deleteBackup(new Repository(new FailingStore(target.store(), _ -> true, _ -> false)), backupId);
+    }
+
     private void injectAtEachOperation(Fault fault, Consumer<Repository> command, Runnable laterCommands) {
         Runnable stateRestorer = saveState();
         for (int faultIndex = 0; ; faultIndex++) {

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.S3Location;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,8 +21,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -96,6 +99,80 @@ class ObjectStoreTest {
             assertThatThrownBy(() -> store.putObject("a/1", ByteString.copyFrom(new byte[32 << 20])))
                     .isInstanceOf(UncheckedIOException.class)
                     .hasMessageContaining("timeout");
+        }
+    }
+
+    /** The server pauses for a hundredth of the timeout after each MiB, so the upload takes at least 1.28 timeouts. */
+    @Test
+    @Timeout(120)
+    void uploadThatMakesProgressOutlastsItsTimeout() throws IOException {
+        Duration timeout = Duration.ofSeconds(10);
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    requestCount.incrementAndGet();
+                    while (exchange.getRequestBody().readNBytes(1 << 20).length > 0) {
+                        ConcurrentTasks.sleepFor(timeout.dividedBy(100));
+                    }
+                    exchange.sendResponseHeaders(200, -1);
+                    exchange.close();
+                });
+        server.start();
+        ByteString content = ByteString.copyFrom(Collections.nCopies(128, ByteString.copyFrom(new byte[1 << 20])));
+        try (ObjectStore store = new S3Store(createLocation(server.getAddress().getPort()), timeout)) {
+            store.putObject("a/1", content);
+
+            assertThat(requestCount).hasValue(1);
+            assertThat(store.getProgressCount()).isGreaterThan(128);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void putObjectOnceIsNotRetried() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    requestCount.incrementAndGet();
+                    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+                    exchange.sendResponseHeaders(500, -1);
+                    exchange.close();
+                });
+        server.start();
+        try (ObjectStore store = new S3Store(createLocation(server.getAddress().getPort()), S3Store.UPLOAD_TIMEOUT)) {
+            assertThatThrownBy(() -> store.putObjectOnce("a/1", CONTENT)).hasMessageContaining("500");
+            assertThat(requestCount).hasValue(1);
+
+            assertThatThrownBy(() -> store.putObject("a/1", CONTENT)).hasMessageContaining("500");
+            assertThat(requestCount).hasValueGreaterThan(2);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void fileOperationsReportProgressForEachBlock() {
+        int blockCount = 64;
+        try (ObjectStore store = new DirectoryStore(directory, DirectoryStore.OPERATION_TIMEOUT)) {
+            store.putObject("a/1", ByteString.copyFrom(new byte[blockCount * ProgressInputStream.MAX_READ_BYTES]));
+            long writeProgressCount = store.getProgressCount();
+            store.readObject("a/1");
+
+            assertThat(writeProgressCount).isGreaterThan(blockCount);
+            assertThat(store.getProgressCount() - writeProgressCount).isGreaterThan(blockCount);
+        }
+    }
+
+    /** Reading a directory fails with EISDIR, whose exception has no path. */
+    @Test
+    void readErrorNamesTheFile() {
+        try (ObjectStore store = new DirectoryStore(directory, DirectoryStore.OPERATION_TIMEOUT)) {
+            putObjects(store);
+
+            assertThatThrownBy(() -> store.readObject("a/b"))
+                    .cause()
+                    .hasMessageContaining(directory.resolve("a/b").toString());
         }
     }
 

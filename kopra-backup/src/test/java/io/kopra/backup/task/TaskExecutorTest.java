@@ -7,10 +7,14 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntries;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.PackRecord;
+import io.kopra.api.proto.PackRecords;
 import io.kopra.api.proto.Row;
+import io.kopra.backup.repository.FailingStore;
 import io.kopra.backup.repository.MemoryStore;
 import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
@@ -22,6 +26,22 @@ import org.junit.jupiter.api.Test;
 class TaskExecutorTest {
     private static final int ROW_COUNT = 20_000;
     private static final int BUDGET_BYTES = 16 << 20;
+
+    @Test
+    void checkReportsAnUnreadablePackAsUnusable() {
+        PackRecord pack = PackRecord.newBuilder().setPackId(7).build();
+        Repository repository = new Repository(new FailingStore(new MemoryStore(), _ -> false, _ -> true));
+        BackupTask task = BackupTask.newBuilder()
+                .setCheckPacks(PackRecords.newBuilder().addPacks(pack))
+                .build();
+
+        BackupTaskResult result = new TaskExecutor(new TaskHost() {}, 1).executeTask(task, () -> repository, () -> {
+            throw new IllegalStateException("A check needs no client");
+        });
+
+        assertThat(result.getPacksList()).containsExactly(pack);
+        assertThat(result.getNotices(0)).contains(Repository.formatPackName(7), "bad sector");
+    }
 
     @Test
     void decodedRowsOfTheGroupsInProgressFitInTheBudget() {

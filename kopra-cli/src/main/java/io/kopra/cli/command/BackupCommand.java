@@ -171,9 +171,10 @@ public final class BackupCommand {
                         summaries.add(
                                 new Summary(manifest, catalog.finishedIds().contains(backupId)));
                         lines.add(summaries.getLast().formatText());
-                    } else if (repository.hasBackup(backupId)) {
+                    } else if (repository.readCatalog().ids().contains(backupId)) {
                         damagedIds.add(backupId);
-                        lines.add("Backup %s: its manifest is damaged, or of a later release".formatted(backupId));
+                        lines.add("Backup %s: its manifest is damaged, unreadable, or of a later release"
+                                .formatted(backupId));
                     }
                 }
                 return CommandResult.createSuccess(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
+import io.grpc.StatusException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -167,18 +168,27 @@ class NodeServerTest {
     @Test
     void deletesTheDataOfAReplacedNode() throws Exception {
         NodeConfig config = createConfig("a");
-        NodeConfig successor = createConfig("b");
-        startCluster(List.of(config));
+        NodeConfig successor = createConfig("d");
+        // A cluster with one site cannot move shards.
+        startCluster(List.of(config, createConfig("b"), createConfig("c")));
         commitRow(config);
         startServer(successor);
         MembershipChange.Builder change = MembershipChange.newBuilder();
         change.getReplaceBuilder()
                 .setNodeName("a1")
-                .setNewNodeName("b1")
+                .setNewNodeName("d1")
                 .setNewAddress(successor.network().address());
         NodeInstance memberInstance = servers.getFirst().findInstance().orElseThrow();
 
-        AdminGrpc.newBlockingV2Stub(openChannel(config)).changeMembership(change.build());
+        var admin = AdminGrpc.newBlockingV2Stub(openChannel(config));
+        waitUntil("the change is accepted, which needs both other nodes", () -> {
+            try {
+                admin.changeMembership(change.build());
+                return true;
+            } catch (StatusException _) {
+                return false;
+            }
+        });
         waitUntil(
                 "the node has restarted",
                 () -> servers.getFirst()

@@ -157,8 +157,8 @@ final class Controller {
         }
     }
 
-    void handleReport(int memberId, MemberReport report) {
-        monitor.handleReport(memberId, report);
+    void handleReport(int memberId, MemberReport report, boolean isDirect) {
+        monitor.handleReport(memberId, report, isDirect);
         needsPlan = true;
     }
 

@@ -72,7 +72,7 @@ final class FallbackAcceptor {
     }
 
     void handleRequest(int proposerId, FallbackRequest request) {
-        if (!isSourceIn(request.getEpoch()) || !topology.isDiskVerified()) {
+        if (!isAcceptorIn(request.getEpoch()) || !topology.isDiskVerified()) {
             return;
         }
         FallbackState.Builder vote =
@@ -100,9 +100,9 @@ final class FallbackAcceptor {
         }
     }
 
-    /** Raises this node's promise and accepted map to those of {@code other}, which a resync takes from other sources. */
+    /** Raises this node's promise and accepted map to those of {@code other}, which a resync or a copy has fetched. */
     void mergeState(FallbackState other) {
-        if (!isSourceIn(other.getEpoch())) {
+        if (!isAcceptorIn(other.getEpoch())) {
             return;
         }
         FallbackState.Builder merged = getState().toBuilder().setEpoch(other.getEpoch());
@@ -123,9 +123,10 @@ final class FallbackAcceptor {
         }
     }
 
-    private boolean isSourceIn(long epoch) {
+    private boolean isAcceptorIn(long epoch) {
         return epoch == getSystemShard().getEpoch()
-                && ShardRecords.getSourceId(getSystemShard(), topology.getSite()) == topology.getMemberId();
+                && ShardRecords.streamFallbackAcceptorIds(getSystemShard())
+                        .anyMatch(memberId -> memberId == topology.getMemberId());
     }
 
     private Shard getSystemShard() {

@@ -21,12 +21,16 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the next map when the system shard cannot commit it. A site has no voter while its member joins, so one failure
  * may leave that shard too few voters to make the member one. Its sources, the former voter among them, are still a
  * majority, and run one Paxos instance for the map that ends the shard's epoch (journal/map-fallback.md).
+ *
+ * <p>A site whose voter's data is lost has no source. Its joining member votes for it once its copy is complete, but only
+ * in its own attempts, so that no vote outlives a process whose disk may return to a state before that copy.
  */
 final class FallbackProposer {
     /** The newest map wins. Of two with one version, that is the committed one, or else the one of the higher ballot. */
@@ -113,9 +117,18 @@ final class FallbackProposer {
     private void startPhase(FallbackRequest.Builder next) {
         request = next.build();
         repliesByMemberId.clear();
-        ShardRecords.streamSourceIds(getSystemShard())
+        streamAcceptorIds()
                 .forEach(memberId -> sender.sendMessage(
                         memberId, Lane.CONTROL, MembershipMessage.newBuilder().setFallbackRequest(next)));
+    }
+
+    private IntStream streamAcceptorIds() {
+        Shard shard = getSystemShard();
+        boolean votesForOwnSite = ShardRecords.getSourceId(shard, topology.getSite()) == ShardRecords.NO_MEMBER
+                && hasCopied(getShardMap());
+        return IntStream.concat(
+                ShardRecords.streamSourceIds(shard),
+                votesForOwnSite ? IntStream.of(topology.getMemberId()) : IntStream.empty());
     }
 
     void handleReply(int memberId, FallbackReply reply) {

@@ -233,13 +233,19 @@ final class MapPlanner {
                 >= ShardRecords.getMajority(shard);
     }
 
+    /**
+     * A removed member deletes its data, and then passes on no map. So it is removed only by a later map than the one that
+     * releases its last shard, which a majority has saved by then.
+     */
     private void removeDrainedMembers() {
         for (Member member : editor.listMembers()) {
             if (member.getState() == MemberState.LEAVING
                     && member.getMemberId() != shardMap.getRecoveryMemberId()
                     && IntStream.range(0, shardMap.getShardsCount())
                             .noneMatch(index -> ShardRecords.isStoredBy(
-                                    editor.getShard(index), member.getSite(), member.getMemberId()))) {
+                                            editor.getShard(index), member.getSite(), member.getMemberId())
+                                    || ShardRecords.isStoredBy(
+                                            shardMap.getShards(index), member.getSite(), member.getMemberId()))) {
                 editor.removeMember(member.getMemberId());
             }
         }

@@ -4,7 +4,9 @@ import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.MembershipSender;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
+import io.kopra.core.proto.IndirectProbe;
 import io.kopra.core.proto.MemberProbe;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
@@ -33,6 +35,9 @@ final class MemberMonitor {
 
         /** When the first unanswered probe was sent, or {@link Long#MAX_VALUE}. */
         long silentSinceNanos = Long.MAX_VALUE;
+
+        /** A probe has had no direct answer. */
+        boolean isDirectReportPending;
 
         long admissionToken;
 
@@ -94,9 +99,27 @@ final class MemberMonitor {
                         member.getMemberId(),
                         Lane.CONTROL,
                         MembershipMessage.newBuilder().setMemberProbe(MemberProbe.getDefaultInstance()));
+                if (view.isDirectReportPending) {
+                    probeIndirectly(member.getMemberId());
+                }
+                view.isDirectReportPending = true;
             }
         }
         return hasProbed;
+    }
+
+    /** Probes through the other members of the system shard. Frames to a peer already take a relay if its link is down. */
+    private void probeIndirectly(int memberId) {
+        int ownId = topology.getMemberId();
+        if (memberId == ownId || topology.findPeer(memberId) != null) {
+            return;
+        }
+        MembershipMessage.Builder message = MembershipMessage.newBuilder()
+                .setIndirectProbe(
+                        IndirectProbe.newBuilder().setControllerId(ownId).setMemberId(memberId));
+        ShardRecords.getSystemShard(topology.getShardMap()).getMemberIdsList().stream()
+                .filter(relayId -> relayId != ownId && relayId != memberId)
+                .forEach(relayId -> sender.sendMessage(relayId, Lane.CONTROL, message));
     }
 
     private void recordSiteOutages(long nowNanos) {
@@ -124,8 +147,9 @@ final class MemberMonitor {
                         <= nowNanos - getReplacementNanos();
     }
 
-    void handleReport(int memberId, MemberReport report) {
+    void handleReport(int memberId, MemberReport report, boolean isDirect) {
         MemberView view = getView(memberId);
+        view.isDirectReportPending &= !isDirect;
         view.report = report;
         view.liveUntilNanos = runtime.getNowNanos() + getLiveNanos();
         view.silentSinceNanos = Long.MAX_VALUE;

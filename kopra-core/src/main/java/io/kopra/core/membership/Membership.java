@@ -20,7 +20,9 @@ import io.kopra.core.membership.copy.ShardCopier;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.EpochRequest;
+import io.kopra.core.proto.IndirectProbe;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.MapNotice;
 import io.kopra.core.proto.MemberReport;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +121,7 @@ public final class Membership {
                 this::sendMessage,
                 messenger.getReplyQueues().background(),
                 maxLeaseNanos,
-                this::createSummary);
+                fallbackAcceptor::getState);
         cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);
     }
 
@@ -169,10 +172,11 @@ public final class Membership {
 
     public void handleMessage(Member sender, MembershipMessage message) {
         switch (message.getKindCase()) {
-            case MEMBER_PROBE -> answerProbe(sender.getMemberId());
-            case MEMBER_REPORT -> controller.handleReport(sender.getMemberId(), message.getMemberReport());
+            case MEMBER_PROBE -> answerProbe(sender.getMemberId(), MembershipMessage.newBuilder()::setMemberReport);
+            case INDIRECT_PROBE -> handleIndirectProbe(sender.getMemberId(), message.getIndirectProbe());
+            case MEMBER_REPORT -> controller.handleReport(sender.getMemberId(), message.getMemberReport(), true);
             case COPY_REQUEST -> source.handleRequest(sender, message.getCopyRequest());
-            case COPY_REPLY -> copier.handleReply(sender, message.getCopyReply());
+            case COPY_REPLY -> handleCopyReply(sender, message.getCopyReply());
             case SUMMARY_REQUEST -> source.handleSummaryRequest(sender.getMemberId(), message.getSummaryRequest());
             case RESYNC_SUMMARY -> handleSummary(sender.getMemberId(), message.getResyncSummary());
             case FALLBACK_REQUEST -> fallbackAcceptor.handleRequest(sender.getMemberId(), message.getFallbackRequest());
@@ -183,9 +187,11 @@ public final class Membership {
         }
     }
 
-    /** Returns a summary with this node's promises that belong to no group. */
-    private ResyncSummary.Builder createSummary() {
-        return ResyncSummary.newBuilder().setFallbackState(fallbackAcceptor.getState());
+    private void handleCopyReply(Member sender, CopyReply reply) {
+        if (reply.getHeaderPage().hasFallbackState()) {
+            fallbackAcceptor.mergeState(reply.getHeaderPage().getFallbackState());
+        }
+        copier.handleReply(sender, reply);
     }
 
     private void handleSummary(int memberId, ResyncSummary summary) {
@@ -227,14 +233,27 @@ public final class Membership {
         controller.changeMembership(change, onFinished);
     }
 
-    private void answerProbe(int controllerId) {
+    private void handleIndirectProbe(int senderId, IndirectProbe probe) {
+        int receiverId = probe.hasReport() ? probe.getControllerId() : probe.getMemberId();
+        if (receiverId != topology.getMemberId()) {
+            sendMessage(receiverId, Lane.CONTROL, MembershipMessage.newBuilder().setIndirectProbe(probe));
+        } else if (probe.hasReport()) {
+            controller.handleReport(probe.getMemberId(), probe.getReport(), false);
+        } else {
+            answerProbe(
+                    senderId,
+                    report -> MembershipMessage.newBuilder()
+                            .setIndirectProbe(probe.toBuilder().setReport(report)));
+        }
+    }
+
+    private void answerProbe(int senderId, Function<MemberReport, MembershipMessage.Builder> createAnswer) {
         if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(runtime.isDiskFull())
                     .addAllProcedureNames(topology.getProcedureNames())
                     .putAllCopiedJoinEpochs(copier.getCopiedJoinEpochs());
-            sendMessage(
-                    controllerId, Lane.CONTROL, MembershipMessage.newBuilder().setMemberReport(report));
+            sendMessage(senderId, Lane.CONTROL, createAnswer.apply(report.build()));
         }
     }
 

@@ -120,6 +120,15 @@ public final class ShardRecords {
                 .mapToInt(join -> shard.getMemberIds(join.getSite()));
     }
 
+    /** Returns the members that may vote in a fallback: each site's source, or its joining member if it has none. */
+    public static IntStream streamFallbackAcceptorIds(Shard systemShard) {
+        return IntStream.concat(
+                streamSourceIds(systemShard),
+                systemShard.getJoinsList().stream()
+                        .filter(join -> !join.getIsVacant() && join.getFormerMemberId() == NO_MEMBER)
+                        .mapToInt(join -> systemShard.getMemberIds(join.getSite())));
+    }
+
     /** Returns whether the member must keep the shard's data. */
     public static boolean isStoredBy(Shard shard, int site, int memberId) {
         return shard.getMemberIds(site) == memberId || getSourceId(shard, site) == memberId;

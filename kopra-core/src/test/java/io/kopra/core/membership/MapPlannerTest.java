@@ -123,6 +123,24 @@ class MapPlannerTest {
     }
 
     @Test
+    void leavingMemberIsRemovedOnlyAfterTheMapThatReleasesItsLastShard() {
+        int memberId = getMember("a0").getMemberId();
+        applyChange(MembershipChange.newBuilder().setDecommission("a0"));
+        for (int round = 0;
+                round < 100
+                        && shardMap.getShardsList().stream()
+                                .anyMatch(shard -> ShardRecords.isStoredBy(shard, 0, memberId));
+                round++) {
+            planOnce(Map.of());
+        }
+        assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("a0", "a1");
+
+        planOnce(Map.of());
+
+        assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("a1");
+    }
+
+    @Test
     void moveReturnsToTheFormerVoterWhileItsTargetIsDown() {
         int formerId = getMember("a0").getMemberId();
         applyChange(MembershipChange.newBuilder().setDrain("a0"));

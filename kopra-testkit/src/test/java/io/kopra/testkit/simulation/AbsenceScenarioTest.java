@@ -9,6 +9,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
@@ -54,6 +55,21 @@ class AbsenceScenarioTest {
 
         script.runFor(3 * REPLACEMENT_NANOS);
 
+        assertThat(getShardMap().getVersion()).isOne();
+    }
+
+    @Test
+    void failedLinksFromTheControllerToNodesThatAreNotItsPeersMoveNoShard() {
+        List<Integer> systemIds = ShardRecords.getSystemShard(getShardMap()).getMemberIdsList();
+        script.addRule(LinkRule.cutLinks((sender, receiver) -> {
+            List<Integer> endIds =
+                    List.of(sender.getData().getMemberId(), receiver.getData().getMemberId());
+            return endIds.contains(systemIds.get(A)) && !systemIds.containsAll(endIds);
+        }));
+
+        script.runFor(3 * REPLACEMENT_NANOS);
+
+        assertThat(getShardMap().getMembersList()).extracting(Member::getState).containsOnly(MemberState.ACTIVE);
         assertThat(getShardMap().getVersion()).isOne();
     }
 

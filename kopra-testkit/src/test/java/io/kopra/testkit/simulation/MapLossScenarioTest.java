@@ -2,6 +2,7 @@ package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
@@ -9,16 +10,23 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.wire.Committed;
-import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.Transmission;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
-/** The only node that has adopted the map which ends a rebuild loses its disk. */
+/** A further voter fails when a rebuilt member has copied the system shard, and no survivor has a map in which it votes. */
 class MapLossScenarioTest {
-    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+    private final Set<Integer> proposerSites = new HashSet<>();
+    private ScriptedCluster script = ScriptedCluster.startWithGroup();
 
     @Test
-    @KnownBug(name = "k10_committed_map_lost_with_one_disk", failure = "the read has failed")
     void rebuiltMemberVotesAfterTheControllerLosesItsDisk() {
         script.getMachine(E).getData().wipeDisks();
         script.getMachine(D).getData().wipeDisks().run();
@@ -40,6 +48,97 @@ class MapLossScenarioTest {
         assertThat(script.submit(B, script.createRead(GROUP_ID)).awaitResponse().hasError())
                 .as("the read has failed")
                 .isFalse();
+    }
+
+    @Test
+    void rebuiltMemberAndOneVoterOfThreeKeepTheCommits() {
+        startThreeSitesWithCopiedMember();
+
+        script.getMachine(A).getData().wipeDisks().run();
+
+        script.awaitSettledMembers();
+        assertThat(script.readCount(GROUP_ID, C)).isOne();
+        script.auditCluster();
+    }
+
+    @Test
+    void memberWithAnIncompleteCopyDoesNotVoteButInheritsTheSourcesPromises() {
+        dropMembershipMessages((_, message) -> message.getMemberReport().getCopiedJoinEpochsCount() > 0);
+        // E lists B alone. D finishes its copy, and then obtains only B's promise.
+        dropMembershipMessages((transmission, message) -> message.hasCopyReply()
+                && transmission.getReceiver().getSite() == E
+                && transmission.getSender().getSite() != B);
+        List.of(D, E)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        script.runUntil(() -> script.getCounter(D, "copied_shards") == 4);
+        long version = getLatestMap().getVersion();
+        Runnable deliverRequests = dropFallbackRequests(B);
+        script.getMachine(A).killProcess();
+        script.runUntil(() -> proposerSites.contains(B));
+
+        script.getMachine(E).killProcess().run();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(proposerSites).contains(E);
+
+        // The votes of B and C would be a majority with that of E.
+        dropMembershipMessages((transmission, message) ->
+                message.hasFallbackRequest() && transmission.getSender().getSite() == D);
+        deliverRequests.run();
+        script.runFor(20 * LEASE_NANOS);
+        assertThat(getLatestMap().getVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void resyncFetchesThePromiseOfARebuiltMember() {
+        startThreeSitesWithCopiedMember();
+        dropFallbackRequests(C);
+        Runnable heal = script.isolateSites(A);
+        script.runUntil(() -> proposerSites.contains(C));
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(proposerSites).containsExactly(C);
+
+        script.getMachine(B).cutPower().run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(proposerSites).contains(B);
+    }
+
+    /** The controller does not learn of the copy of C's first new member until a fallback has changed the map. */
+    private void startThreeSitesWithCopiedMember() {
+        script = new ScriptedCluster(Timing.DEFAULT, List.of(1, 1, 1));
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        script.createGroups(List.of(GROUP_ID));
+        script.commitWrite(A);
+        dropMembershipMessages(
+                (transmission, message) -> transmission.getFrame().getShardMapVersion() == 2
+                        && message.getMemberReport().getCopiedJoinEpochsCount() > 0);
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runUntil(() -> script.getCounter(C, "copied_shards") == 4);
+        assertThat(getLatestMap().getVersion()).isEqualTo(2);
+    }
+
+    /** Records the senders in {@link #proposerSites}, and delivers requests only to {@code reachableSite}. */
+    private Runnable dropFallbackRequests(int reachableSite) {
+        return dropMembershipMessages((transmission, message) -> {
+            if (message.hasFallbackRequest()) {
+                proposerSites.add(transmission.getSender().getSite());
+            }
+            return message.hasFallbackRequest() && transmission.getReceiver().getSite() != reachableSite;
+        });
+    }
+
+    private Runnable dropMembershipMessages(BiPredicate<Transmission, MembershipMessage> isDropped) {
+        return script.addRule(transmission -> {
+            List<NodeMessage> keptMessages = transmission.getFrame().getNodeMessagesList().stream()
+                    .filter(message -> !isDropped.test(transmission, message.getMembership()))
+                    .toList();
+            transmission.replaceFrame(transmission.getFrame().toBuilder()
+                    .clearNodeMessages()
+                    .addAllNodeMessages(keptMessages)
+                    .build());
+        });
     }
 
     private ShardMap getLatestMap() {

@@ -15,6 +15,7 @@ import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.CopyProgress;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
+import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
@@ -99,6 +100,7 @@ public final class CopySource {
     private final MembershipSender sender;
     private final ReplyQueue replies;
     private final LongSupplier maxLeaseNanos;
+    private final Supplier<FallbackState> fallbackState;
     private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
     private final HeaderCheckpoints checkpoints;
     private final ResyncSummaries summaries;
@@ -113,7 +115,7 @@ public final class CopySource {
             MembershipSender sender,
             ReplyQueue replies,
             LongSupplier maxLeaseNanos,
-            Supplier<ResyncSummary.Builder> summaryFactory) {
+            Supplier<FallbackState> fallbackState) {
         this.runtime = runtime;
         this.topology = topology;
         this.batches = batches;
@@ -123,8 +125,15 @@ public final class CopySource {
         this.sender = sender;
         this.replies = replies;
         this.maxLeaseNanos = maxLeaseNanos;
+        this.fallbackState = fallbackState;
         checkpoints = new HeaderCheckpoints(topology, replicas);
-        summaries = new ResyncSummaries(runtime, topology, terms, sender, checkpoints, summaryFactory);
+        summaries = new ResyncSummaries(
+                runtime,
+                topology,
+                terms,
+                sender,
+                checkpoints,
+                () -> ResyncSummary.newBuilder().setFallbackState(fallbackState.get()));
     }
 
     public void handleSummaryRequest(int memberId, ResyncScope scope) {
@@ -173,6 +182,9 @@ public final class CopySource {
                     listed.setHeader(ReplicaCodec.createHeader(cached, 0));
                     isDurable &= replicaLog.isDurable(cached);
                 }
+            }
+            if (request.getShard() == ShardRecords.computeSystemShard(topology.getShardMap())) {
+                page.setFallbackState(fallbackState.get());
             }
             CopyReply.Builder reply = createReply(request)
                     .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos.getAsLong())

@@ -102,7 +102,7 @@ public final class Resync {
                 finishShard(shard);
             } else if (unsummarizedShards.get(shard)
                     && (ShardRecords.countSources(record, this::hasVerifiedSummary) >= ShardRecords.getMajority(record)
-                            || streamSourceIds(shard).noneMatch(this::lacksSummary))) {
+                            || streamSummarySenderIds(shard).noneMatch(this::lacksSummary))) {
                 unsummarizedShards.clear(shard);
                 recordVerifiedSources(record, ShardRecords.countSources(record, this::hasVerifiedSummary));
                 if (needsListing(shard)) {
@@ -143,7 +143,18 @@ public final class Resync {
 
     /** Returns the other members that hold their site's votes in the shard, without the exempt ones that are silent. */
     IntStream streamSourceIds(int shard) {
-        return ShardRecords.streamSourceIds(getRecord(shard))
+        return selectAwaitedIds(ShardRecords.streamSourceIds(getRecord(shard)));
+    }
+
+    /** A joining member may hold the only other vote for a map that this node has accepted in a fallback. */
+    private IntStream streamSummarySenderIds(int shard) {
+        return shard == ShardRecords.computeSystemShard(topology.getShardMap())
+                ? selectAwaitedIds(ShardRecords.streamFallbackAcceptorIds(getRecord(shard)))
+                : streamSourceIds(shard);
+    }
+
+    private IntStream selectAwaitedIds(IntStream memberIds) {
+        return memberIds
                 .filter(memberId -> memberId != topology.getMemberId())
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
     }
@@ -188,7 +199,7 @@ public final class Resync {
 
     private List<Integer> listSourceIds(BitSet shards) {
         return shards.stream()
-                .flatMap(this::streamSourceIds)
+                .flatMap(this::streamSummarySenderIds)
                 .distinct()
                 .sorted()
                 .boxed()

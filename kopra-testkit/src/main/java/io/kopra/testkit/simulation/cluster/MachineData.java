@@ -125,8 +125,7 @@ public final class MachineData {
         if (sequence > durableBatches.size()) {
             durableBatches.add(records);
             nodeRecord = records.hasNodeRecord() ? records.getNodeRecord() : nodeRecord;
-            MembershipHistory.listSavedMaps(records)
-                    .forEach(shardMap -> cluster.getMembership().recordSavedMap(machine.getSite(), shardMap));
+            MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordMap);
             cluster.getObserver().onBatchDurable(machine, sequence, records);
         }
     }

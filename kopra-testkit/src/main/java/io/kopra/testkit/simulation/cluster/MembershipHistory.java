@@ -7,7 +7,6 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +19,7 @@ public final class MembershipHistory {
     private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
     private final Map<Integer, Integer> lostMemberSites = new TreeMap<>();
 
-    /** By site, the highest version that one of its nodes has saved. */
-    private final long[] savedVersions;
-
     MembershipHistory(ShardMap initialShardMap) {
-        savedVersions = new long[initialShardMap.getSitesCount()];
-        Arrays.fill(savedVersions, initialShardMap.getVersion());
         recordMap(initialShardMap);
     }
 
@@ -40,11 +34,6 @@ public final class MembershipHistory {
         if (!mapsByVersion.computeIfAbsent(shardMap.getVersion(), _ -> shardMap).equals(shardMap)) {
             throw new Violation("one map", "Two different shard maps have version " + shardMap.getVersion());
         }
-    }
-
-    void recordSavedMap(int site, ShardMap shardMap) {
-        recordMap(shardMap);
-        savedVersions[site] = Math.max(savedVersions[site], shardMap.getVersion());
     }
 
     public ShardMap getLatestMap() {
@@ -68,21 +57,14 @@ public final class MembershipHistory {
 
     /** Returns whether a majority of the sites would still hold all their data after a loss in {@code site}. */
     public boolean toleratesLoss(int site) {
-        ShardMap shardMap = findMajorityMap();
-        List<Integer> unreplacedIds = listLostMemberIds(shardMap);
+        List<Integer> unreplacedIds = listLostMemberIds(getLatestMap());
         lostMemberSites
                 .entrySet()
                 .removeIf(lost -> !unreplacedIds.contains(lost.getKey())
-                        && shardMap.getShardsList().stream()
+                        && getLatestMap().getShardsList().stream()
                                 .noneMatch(shard -> ShardRecords.findJoin(shard, lost.getValue()) != null));
         Set<Integer> damagedSites = new HashSet<>(lostMemberSites.values());
         damagedSites.add(site);
-        return damagedSites.size() <= shardMap.getSitesCount() / 2;
-    }
-
-    /** Returns the latest map that a majority of the sites has reached. The next loss may destroy every copy of a later one. */
-    private ShardMap findMajorityMap() {
-        long version = Arrays.stream(savedVersions).sorted().toArray()[savedVersions.length / 2];
-        return requireNonNull(mapsByVersion.get(version));
+        return damagedSites.size() <= getLatestMap().getSitesCount() / 2;
     }
 }

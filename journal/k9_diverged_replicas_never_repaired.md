@@ -38,3 +38,4 @@ brought the replicas to one position, so they were never compared; the replica t
 then the only report. Until the comparison, reads can differ between sites.
 
 **Tests.** `ForkScenarioTest`, and `MapPlannerTest.forcedStartGivesUpOneSideIfTheOtherIsARunningMajority`.
+Eight rules of the forced start and the scrubber were switched off in turn. `forcedMemberIsRebuiltIfTheSkippedOneReturnsBeforeItIsGivenUp` passed without its rule, because it never checked that the forced node was rebuilt; it does now. The other seven each failed a test.

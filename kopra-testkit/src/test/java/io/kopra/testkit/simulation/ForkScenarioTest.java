@@ -118,6 +118,8 @@ class ForkScenarioTest {
         forceStart();
         script.runUntil(() -> getStatus(C).getState() == NodeState.RUNNING);
         PendingResponse write = script.execute(B, script.createWrite(GROUP_ID));
+        script.runFor(LEASE_NANOS / 2);
+        assertThat(write.isAnswered()).as("the forced member has voted").isFalse();
 
         heal.run();
         script.awaitSuccesses(List.of(write));
@@ -126,6 +128,7 @@ class ForkScenarioTest {
 
         assertThat(script.readCount(GROUP_ID, B)).isEqualTo(4);
         assertThat(getStatus(A).getMemberId()).isOne();
+        assertThat(getStatus(C).getMemberId()).isGreaterThan(3);
         assertSameRows();
     }
 

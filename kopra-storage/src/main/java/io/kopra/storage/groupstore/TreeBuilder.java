@@ -86,6 +86,11 @@ final class TreeBuilder {
                 && pendingBytes + page.pageBytes() <= maxPageBytes;
     }
 
+    /** Returns whether {@code leaf} has one row that is too large to share a page with any other. */
+    boolean isOversizedLeaf(PageRef leaf) {
+        return leaf.count() == 1 && leaf.pageBytes() > maxPageBytes;
+    }
+
     /** Adds a run of the children of {@code parent}, which has {@code level}. None of them may be in a victim. */
     void addChildren(Page parent, int level, int startIndex, int endIndex) throws IOException {
         for (int lower = 0; lower < level; lower++) {

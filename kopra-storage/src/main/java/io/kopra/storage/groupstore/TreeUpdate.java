@@ -109,12 +109,31 @@ final class TreeUpdate {
         try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
             if (ref.level() == 0) {
                 writer.startLeaf(ref);
+                if (builder.isOversizedLeaf(ref) && tryShareLeaf(ref, page.copyKey(0), end)) {
+                    return;
+                }
                 mergeLeaf(page, end);
             } else {
                 updateChildren(ref, page, end);
             }
         }
         writer.freePage(ref);
+    }
+
+    /**
+     * Adds the changes below {@code key}, the only one of {@code leaf}. If that row survives, also adds the leaf and the
+     * other changes below {@code end}, and returns true. A copy would take space that {@link SpaceBudget} does not expect.
+     */
+    private boolean tryShareLeaf(PageRef leaf, byte[] key, byte @Nullable [] end) throws IOException {
+        addChanges(key);
+        KeyRange range = findRangeEndingAbove(key);
+        if ((range != null && Arrays.compareUnsigned(range.start(), key) <= 0)
+                || (changes.isValid && changes.compareKey(key) == 0)) {
+            return false;
+        }
+        builder.addSubtree(key, leaf);
+        addChanges(end);
+        return true;
     }
 
     private void updateChildren(PageRef ref, Page page, byte @Nullable [] end) throws IOException {

@@ -58,7 +58,7 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
                                     .daemon()
                                     .start(task),
                             readFailureListener));
-            index.migrateRows(groups, isFormatRaised ? Long.MAX_VALUE : freeBytes.getAsLong());
+            index.migrateRows(groups, isFormatRaised ? () -> Long.MAX_VALUE : freeBytes);
             return new LocalStore(groups, index);
         } catch (IOException | RuntimeException e) {
             try (index) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
@@ -17,7 +18,9 @@ import io.kopra.storage.groupstore.StoreProgress;
 import io.kopra.storage.groupstore.StoreResources;
 import io.kopra.storage.rocks.RocksIndex;
 import io.kopra.storage.rocks.RocksLibrary;
+import io.kopra.storage.wal.BlockBuffer;
 import io.kopra.storage.wal.LocalWalDirectory;
+import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -232,11 +235,11 @@ class LocalStoreTest {
                             new StoreResources(
                                     pages, index, MemorySource.HEAP, InstantSource.system(), Runnable::run, _ -> {}))) {
                 if (crashCount == 0) {
-                    assertThatThrownBy(() -> index.migrateRows(store, 0))
+                    assertThatThrownBy(() -> index.migrateRows(store, () -> 0))
                             .hasMessageContaining("needs 1 MiB of free disk space, but 0 MiB are free");
                 }
                 pages.scheduleFailure(crashCount);
-                index.migrateRows(store, Long.MAX_VALUE);
+                index.migrateRows(store, () -> Long.MAX_VALUE);
                 pages.scheduleFailure(-1);
                 assertThat(store.readFlushedProgress()).isEqualTo(new StoreProgress(9, 7));
                 try (StoreSnapshot snapshot = store.acquireSnapshot()) {
@@ -295,6 +298,54 @@ class LocalStoreTest {
         try (LocalStore store = openStore(2 << 20)) {
             assertThat(store.groups().readStatistics().tableFileBytes()).isBetween(oldBytes * 3 / 2, 2L << 20);
         }
+    }
+
+    @Test
+    void resumesMigrationInsideAGroupWithTheSpaceOfTheRemainingRows() throws Exception {
+        ByteString groupKey = StoreKeys.createGroupKey(1, "account");
+        int rowCount = 4_000;
+        try (RocksDB database = RocksDB.open(directory.createStoreDirectory().toString());
+                ColumnFamilyOptions options = new ColumnFamilyOptions();
+                WriteOptions withoutWal = new WriteOptions().setDisableWAL(true)) {
+            ColumnFamilyHandle rows = database.createColumnFamily(
+                    new ColumnFamilyDescriptor("rows".getBytes(StandardCharsets.UTF_8), options));
+            for (int index = 0; index < rowCount; index++) {
+                database.put(
+                        rows,
+                        withoutWal,
+                        groupKey.concat(TestBatches.createKey(index)).toByteArray(),
+                        TestBatches.createValue(index, 1_000).toByteArray());
+            }
+        }
+        FaultyDirectory pages = new FaultyDirectory();
+        pages.setCapacityBytes(3 << 20);
+        try (RocksIndex index = openIndex();
+                GroupStore store = openGroupStore(pages, index)) {
+            assertThatThrownBy(() -> index.migrateRows(store, () -> Long.MAX_VALUE))
+                    .isInstanceOf(DiskFullException.class);
+        }
+        pages.setCapacityBytes(5 << 20);
+        try (WalFile orphan = pages.openFile(pages.listFiles().getLast() + "00")) {
+            orphan.writeBlocks(0, BlockBuffer.allocateBlocks(3 << 19));
+        }
+
+        try (RocksIndex index = openIndex();
+                GroupStore store = openGroupStore(pages, index)) {
+            index.migrateRows(store, pages::measureFreeBytes);
+
+            try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+                for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+                    assertThat(snapshot.getRow(groupKey, TestBatches.createKey(rowIndex), ReadMode.BLOCKING))
+                            .isEqualTo(TestBatches.createValue(rowIndex, 1_000));
+                }
+            }
+        }
+    }
+
+    private static GroupStore openGroupStore(FaultyDirectory pages, RocksIndex index) throws IOException {
+        return GroupStore.open(
+                new GroupStoreSettings(512 << 10, 1 << 20, 8 << 10, 48 << 10, 512 << 10),
+                new StoreResources(pages, index, MemorySource.HEAP, InstantSource.system(), Runnable::run, _ -> {}));
     }
 
     @Test

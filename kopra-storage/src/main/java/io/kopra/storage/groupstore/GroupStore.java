@@ -199,6 +199,11 @@ public final class GroupStore implements OrderedStore, Closeable {
         }
     }
 
+    /** Deletes the files of an earlier process that no checkpoint refers to, as {@link #runMaintenance} also does. */
+    public void deleteOrphans() throws IOException {
+        runExclusively(segments::deleteOrphans);
+    }
+
     /** Blocks until a checkpoint has all applied writes. It is durable unless the disk is full or the index is stalled. */
     public void writeCheckpoint() throws IOException {
         runExclusively(() -> {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
@@ -98,10 +99,10 @@ public final class RocksIndex implements IndexStore {
     /**
      * Moves the rows of a format 1 store, if there are any, to {@code store}, before that has taken any other write.
      *
-     * @param freeBytes {@link Long#MAX_VALUE} if {@link RowMigration#checkSpace} has just passed
+     * @param freeBytes returns {@link Long#MAX_VALUE} if {@link RowMigration#checkSpace} has just passed
      * @throws IOException naming the necessary space, if that exceeds {@code freeBytes}
      */
-    public void migrateRows(GroupStore store, long freeBytes) throws IOException {
+    public void migrateRows(GroupStore store, LongSupplier freeBytes) throws IOException {
         if (formerRows != null) {
             new RowMigration(database, formerRows, this, store).migrateRows(freeBytes);
             formerRows = null;

@@ -2,8 +2,10 @@ package io.kopra.storage.rocks;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.replica.StoreKeys;
 import io.kopra.storage.groupstore.GroupStore;
 import io.kopra.storage.groupstore.IndexStore;
 import io.kopra.storage.groupstore.IndexTable;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -94,12 +97,13 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
         return new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
     }
 
-    void migrateRows(long freeBytes) throws IOException {
+    void migrateRows(LongSupplier freeBytes) throws IOException {
+        store.deleteOrphans();
         try {
             long rowBytes = database.getLongProperty(rows, "rocksdb.live-sst-files-size")
                     + database.getLongProperty(rows, "rocksdb.live-blob-file-size");
-            if (freeBytes < Long.MAX_VALUE) {
-                checkSpace(database, rows, findLastCopiedGroup(), freeBytes);
+            if (freeBytes.getAsLong() < Long.MAX_VALUE) {
+                checkSpace(database, rows, findLastCopiedKey(), freeBytes.getAsLong());
             }
             LOGGER.log(System.Logger.Level.INFO, "Migrating {0} MiB of rows to the current format", rowBytes / MIB);
             copyRows();
@@ -118,7 +122,7 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
         StoreProgress progress = index.readProgress();
         try (ReadOptions options = createScanOptions();
                 RocksIterator iterator = database.newIterator(rows, options)) {
-            iterator.seek(findLastCopiedGroup());
+            iterator.seek(findLastCopiedKey());
             while (iterator.isValid()) {
                 List<StoreWrite> writes = new ArrayList<>();
                 for (int sizeBytes = 0; iterator.isValid() && sizeBytes < WRITE_BYTES; iterator.next()) {
@@ -133,8 +137,8 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
         }
     }
 
-    /** The copy is in key order, so an interrupted one has completed all groups before the last that it stored. */
-    private byte[] findLastCopiedGroup() {
+    /** The copy is in key order, so an interrupted one has stored all rows before its last. Empty if it has stored none. */
+    private byte[] findLastCopiedKey() {
         List<ByteString> keys = new ArrayList<>();
         try (IndexStore.View view = index.openView()) {
             view.scanRange(IndexTable.GROUPS, new KeyRange(new byte[0], GROUPS_END), true, (key, _) -> {
@@ -142,6 +146,16 @@ public record RowMigration(RocksDB database, ColumnFamilyHandle rows, IndexStore
                 return false;
             });
         }
-        return ByteString.copyFrom(keys).toByteArray();
+        if (keys.isEmpty()) {
+            return new byte[0];
+        }
+        ByteString groupKey = keys.getFirst();
+        try (StoreSnapshot snapshot = store.acquireSnapshot()) {
+            snapshot.scanRange(Table.ROWS, groupKey, groupKey.concat(StoreKeys.GROUP_END), true, (key, _) -> {
+                keys.add(key);
+                return false;
+            });
+        }
+        return keys.getLast().toByteArray();
     }
 }

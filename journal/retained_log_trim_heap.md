@@ -18,8 +18,7 @@ Charging the overhead against `maxRedoBytes` would have shortened the window on 
 
 The first plan was a plain range delete, and was wrong. A shard log's key is sequence, group id, position, with no id length, and an id may contain U+0000. The keys of
 `"a\0"` lie among those of `"a"`, so a trim of one could delete the other's entries. Only an id that ends in U+0000 or has three in a row can do that below position 2^40, and such
-a group now stores its entries in the `entries` table, whose keys have the length. One case remains: entries that 0.2.0 stored for such a group, in the same shard and the same WAL batch
-as a run of the group with the shorter id, and still retains at the upgrade. The node would stop on the missing entry when a peer asks for it.
+a group now stores its entries in the `entries` table, whose keys have the length. `trim_deletes_entries_of_other_group.md` covers the entries that 0.2.0 stored for such a group.
 
 **Other places.** The jump at a witness that was down uses the same write-back. A write-back no longer copies a large entry to encode it.
 

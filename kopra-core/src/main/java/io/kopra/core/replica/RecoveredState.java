@@ -28,6 +28,7 @@ public record RecoveredState(
         Collection<LoggedAccept> unsettledAccepts,
         RecentRecords recentRecords,
         Map<Integer, Long> behindCounts,
-        Map<Integer, Long> copiedJoinEpochs) {
+        Map<Integer, Long> copiedJoinEpochs,
+        InterleavedRuns interleavedRuns) {
     public record LoggedAccept(long sequence, String groupId, Mark logEnd) {}
 }

@@ -46,6 +46,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
     private final SequencedMap<String, Replica> dirtyReplicas = new LinkedHashMap<>();
     private final ArrayDeque<RecoveredState.LoggedAccept> unsettledAccepts = new ArrayDeque<>();
     private final Map<Integer, Long> dropSequences;
+    private final InterleavedRuns interleavedRuns;
 
     /** The shards that the replay has deleted, which outdates their prefetched replicas. */
     private final BitSet droppedShards = new BitSet();
@@ -79,6 +80,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             nodeRecord = readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser());
             dropSequences = StoreKeys.readShardValues(snapshot, StoreKeys.DROP_SEQUENCES);
+            interleavedRuns = InterleavedRuns.loadRuns(snapshot);
         }
         prefetcher = nodeRecord == null ? null : new ReplicaPrefetcher(storage, nodeRecord, maxReplicaCount);
     }
@@ -103,7 +105,8 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
                     recovery.unsettledAccepts,
                     recovery.recentRecords,
                     recovery.countBehindGroups(snapshot),
-                    StoreKeys.readShardValues(snapshot, StoreKeys.COPIED_JOIN_EPOCHS));
+                    StoreKeys.readShardValues(snapshot, StoreKeys.COPIED_JOIN_EPOCHS),
+                    recovery.interleavedRuns);
         }
     }
 
@@ -209,7 +212,7 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
 
     private void storeReplica(Replica replica, long sequence) {
         replica.lastSequence = sequence;
-        ReplicaCodec.storeLog(replica, writes);
+        ReplicaCodec.storeLog(replica, interleavedRuns, writes);
         writes.add(new StoreWrite.Put(
                 Table.HEADERS,
                 replica.getGroupKey(),

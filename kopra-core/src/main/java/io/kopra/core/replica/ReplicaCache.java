@@ -61,7 +61,7 @@ public final class ReplicaCache {
         headers = new HeaderCache(
                 HEADERS_PER_CACHED_GROUP * runtime.settings().capacity().maxCachedGroups());
 
-        writer = new ReplicaWriter(runtime, batches, headers);
+        writer = new ReplicaWriter(runtime, batches, headers, recovered.interleavedRuns());
         tails = new HeapTails(
                 topology.getMemberId(),
                 incarnation,

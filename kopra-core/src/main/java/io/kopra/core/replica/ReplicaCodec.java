@@ -68,9 +68,9 @@ public final class ReplicaCodec {
     }
 
     /** Appends the writes that bring the stored entries and work index up to date. The same batch must store the header. */
-    static void storeLog(Replica replica, List<StoreWrite> writes) {
+    static void storeLog(Replica replica, InterleavedRuns interleavedRuns, List<StoreWrite> writes) {
         ByteString groupKey = replica.getGroupKey();
-        storeEntries(replica, writes);
+        storeEntries(replica, interleavedRuns, writes);
         if (isUndecided(replica) != replica.isStoredUndecided) {
             ByteString key = StoreKeys.UNDECIDED_GROUPS.concat(groupKey);
             writes.add(
@@ -92,14 +92,15 @@ public final class ReplicaCodec {
         recordStored(replica);
     }
 
-    private static void storeEntries(Replica replica, List<StoreWrite> writes) {
+    private static void storeEntries(Replica replica, InterleavedRuns interleavedRuns, List<StoreWrite> writes) {
         long keptEnd = Math.max(replica.stablePosition, replica.storedValidEnd);
         replica.storedEntries.addDeletes(
                 replica.getGroupKey(),
                 replica.storedStart,
                 Math.min(replica.stablePosition, replica.storedEnd),
+                interleavedRuns,
                 writes);
-        replica.storedEntries.addDeletes(replica.getGroupKey(), keptEnd, replica.storedEnd, writes);
+        replica.storedEntries.addDeletes(replica.getGroupKey(), keptEnd, replica.storedEnd, interleavedRuns, writes);
         StoredEntries stored = replica.storedEntries.retainRuns(replica.stablePosition, keptEnd);
         if (keptEnd < replica.lastPosition) {
             List<Entry> entries = replica.copyEntriesFrom(keptEnd + 1);

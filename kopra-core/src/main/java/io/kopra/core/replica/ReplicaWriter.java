@@ -17,16 +17,18 @@ final class ReplicaWriter {
     private final NodeRuntime runtime;
     private final BatchWriter batches;
     private final HeaderCache headers;
+    private final InterleavedRuns interleavedRuns;
     private final DirtyList dirtyReplicas = new DirtyList();
     private final List<Replica> requestedWriteBacks = new ArrayList<>();
 
     /** The mask of the kinds that have gained a key in the store's work index since {@link #pollIndexedKinds}. */
     private int indexedKinds;
 
-    ReplicaWriter(NodeRuntime runtime, BatchWriter batches, HeaderCache headers) {
+    ReplicaWriter(NodeRuntime runtime, BatchWriter batches, HeaderCache headers, InterleavedRuns interleavedRuns) {
         this.runtime = runtime;
         this.batches = batches;
         this.headers = headers;
+        this.interleavedRuns = interleavedRuns;
     }
 
     /** Adds a replica whose oldest record that no stored header covers is in batch {@code sequence}. */
@@ -103,7 +105,7 @@ final class ReplicaWriter {
         if (addedKinds != 0) {
             batches.runAfterWrite(() -> indexedKinds |= addedKinds);
         }
-        ReplicaCodec.storeLog(replica, batches.getOpenWrites());
+        ReplicaCodec.storeLog(replica, interleavedRuns, batches.getOpenWrites());
         batches.addWrite(new StoreWrite.Put(Table.HEADERS, replica.getGroupKey(), cacheHeader(replica)));
         if (replica.heapEntries != null) {
             long storedCommitPosition = replica.commitPosition;

@@ -90,11 +90,21 @@ public final class StoredEntries {
                 selectTable(position), createKey(groupKey, position), SharingOutput.encodeMessage(entry));
     }
 
-    /** Appends the deletes of the positions above {@code afterPosition} through {@code lastPosition}. Their number is bounded. */
-    void addDeletes(ByteString groupKey, long afterPosition, long lastPosition, List<StoreWrite> writes) {
+    /**
+     * Appends the deletes of the positions above {@code afterPosition} through {@code lastPosition}. Their number is bounded,
+     * except in {@code interleavedRuns}.
+     */
+    void addDeletes(
+            ByteString groupKey,
+            long afterPosition,
+            long lastPosition,
+            InterleavedRuns interleavedRuns,
+            List<StoreWrite> writes) {
         boolean usesRanges = lastPosition - afterPosition > MAX_POINT_DELETES;
         for (long position = afterPosition + 1; position <= lastPosition; ) {
-            long endPosition = usesRanges ? Math.min(lastPosition, findRunEnd(position)) : position;
+            long endPosition = usesRanges && !interleavedRuns.containsRun(groupKey, findSequence(position))
+                    ? Math.min(lastPosition, findRunEnd(position))
+                    : position;
             ByteString key = createKey(groupKey, position);
             writes.add(
                     endPosition == position
@@ -105,6 +115,16 @@ public final class StoredEntries {
                                     StoreKeys.createSuccessorKey(createKey(groupKey, endPosition))));
             position = endPosition + 1;
         }
+    }
+
+    List<Long> listShardLogSequences() {
+        List<Long> sequences = new ArrayList<>();
+        for (int index = 1; index < runs.length; index += 2) {
+            if (runs[index] != TABLE_SEQUENCE) {
+                sequences.add(runs[index]);
+            }
+        }
+        return sequences;
     }
 
     /** Returns the last position that the run of {@code position} can have. */
@@ -136,9 +156,7 @@ public final class StoredEntries {
 
     /** Returns runs that also locate {@code entries}, which start at {@code firstPosition} and are in batch {@code sequence}. */
     StoredEntries appendRun(String groupId, long firstPosition, List<Entry> entries, long sequence) {
-        // A shard log's keys have no id length. Only such an id can continue a shorter one with the leading zeros of a
-        // position, and so have keys in a range that the other group deletes.
-        boolean needsTable = groupId.endsWith("\0") || groupId.contains("\0\0\0");
+        boolean needsTable = InterleavedRuns.isAmbiguousId(groupId);
         for (Entry entry : entries) {
             needsTable |= entry.getSerializedSize() > Limits.MAX_VALUE_BYTES;
         }

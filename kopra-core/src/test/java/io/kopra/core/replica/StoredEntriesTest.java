@@ -131,7 +131,7 @@ class StoredEntriesTest implements Replica.Effector, StoreSnapshot {
     private List<StoreWrite> writeBackAndReload() {
         List<StoreWrite> writes = new ArrayList<>();
         replica.lastSequence++;
-        ReplicaCodec.storeLog(replica, writes);
+        ReplicaCodec.storeLog(replica, InterleavedRuns.NONE, writes);
         for (StoreWrite write : writes) {
             if (write instanceof StoreWrite.Put(Table table, ByteString key, ByteString value)
                     && table != Table.METADATA) {

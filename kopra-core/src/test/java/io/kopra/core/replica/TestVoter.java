@@ -78,7 +78,8 @@ public final class TestVoter {
                 List.of(),
                 new RecentRecords(16),
                 Map.of(),
-                Map.of());
+                Map.of(),
+                InterleavedRuns.NONE);
     }
 
     public Replica createReplica(String groupId) {

@@ -2,7 +2,9 @@ package io.kopra.client;
 
 import io.kopra.api.KopraException;
 import io.kopra.api.RequestValidator;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
@@ -76,8 +78,35 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     /** Any thread may call this. The future never fails; it completes on the event loop, or is already complete. */
     CompletableFuture<RetryState> submitRequest(Request request, Deadline deadline) {
-        return submitOperation(new Operation(
-                idClock.correctId(positions.applyKnownPosition(request)), deadline, idClock::generateReplacementId));
+        Request boundedRequest = positions.applyKnownPosition(request);
+        CompletableFuture<RetryState> completion = submitUnchangedRequest(boundedRequest, deadline);
+        long knownPosition = boundedRequest.getRead().getPosition();
+        if (knownPosition == request.getRead().getPosition()) {
+            return completion;
+        }
+        return completion.thenCompose(state -> state.getResponse().getError().getCode() == ErrorCode.INVALID_REQUEST
+                ? retryIfPositionIsLost(request, knownPosition, state, deadline)
+                : CompletableFuture.completedFuture(state));
+    }
+
+    /** A current read below {@code knownPosition} proves that a rollback of the cluster has lost that position. */
+    private CompletableFuture<RetryState> retryIfPositionIsLost(
+            Request request, long knownPosition, RetryState refusal, Deadline deadline) {
+        Request currentRead = request.toBuilder()
+                .setRead(ReadRequest.newBuilder().setConsistency(Consistency.CURRENT))
+                .build();
+        return submitUnchangedRequest(currentRead, deadline).thenCompose(state -> {
+            Response response = state.getResponse();
+            if (response.hasError() || response.getPosition() >= knownPosition) {
+                return CompletableFuture.completedFuture(refusal);
+            }
+            positions.replaceLostPosition(request.getGroupId(), knownPosition, response.getPosition());
+            return submitUnchangedRequest(positions.applyKnownPosition(request), deadline);
+        });
+    }
+
+    private CompletableFuture<RetryState> submitUnchangedRequest(Request request, Deadline deadline) {
+        return submitOperation(new Operation(idClock.correctId(request), deadline, idClock::generateReplacementId));
     }
 
     /** Like {@link #submitRequest}. */

@@ -3,6 +3,7 @@ package io.kopra.client;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.Request;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -17,6 +18,9 @@ final class PositionMemory {
     private static final int MIN_SLOT_COUNT = 1 << 6;
     private static final int MAX_SLOT_COUNT = 1 << 17;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** Stands for position 0 in a slot that is in use. */
+    private static final long NO_POSITION = -1;
 
     private final long hashSeed = ThreadLocalRandom.current().nextLong();
 
@@ -48,6 +52,20 @@ final class PositionMemory {
         }
     }
 
+    /** Replaces the group's position by {@code position} if it is still {@code lostPosition}. */
+    synchronized void replaceLostPosition(String groupId, long lostPosition, long position) {
+        if (getPosition(groupId) != lostPosition) {
+            return;
+        }
+        long hash = computeHash(groupId);
+        for (long[] slots : List.of(currentSlots, previousSlots)) {
+            int index = findSlot(slots, hash);
+            if (slots[index + 1] != 0) {
+                slots[index + 1] = position == 0 ? NO_POSITION : position;
+            }
+        }
+    }
+
     private static long[] growTable(long[] slots) {
         long[] grownSlots = new long[2 * slots.length];
         for (int index = 0; index < slots.length; index += 2) {
@@ -76,8 +94,9 @@ final class PositionMemory {
 
     private synchronized long getPosition(String groupId) {
         long hash = computeHash(groupId);
-        return Math.max(
+        long position = Math.max(
                 currentSlots[findSlot(currentSlots, hash) + 1], previousSlots[findSlot(previousSlots, hash) + 1]);
+        return Math.max(0, position);
     }
 
     private long computeHash(String groupId) {

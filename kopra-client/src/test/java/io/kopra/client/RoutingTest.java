@@ -163,6 +163,26 @@ class RoutingTest extends FakeClusterFixture {
         assertThat(request.getRead().getPosition()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 7})
+    void snapshotReadsRecoverFromAPositionThatARollbackHasLost(long restoredPosition) {
+        ReadRequest read =
+                ReadRequest.newBuilder().setConsistency(Consistency.SNAPSHOT).build();
+        home.handler = request -> Response.newBuilder().setPosition(1_000).build();
+        client.executeRead(GROUP, read, TIMEOUT);
+        home.handler = request -> request.getRead().getPosition() > restoredPosition
+                ? createError(ErrorCode.INVALID_REQUEST)
+                : Response.newBuilder().setPosition(restoredPosition).build();
+
+        client.executeRead(GROUP, read, TIMEOUT);
+        home.requests.clear();
+        client.executeRead(GROUP, read, TIMEOUT);
+
+        assertThat(home.requests)
+                .extracting(request -> request.getRead().getPosition())
+                .containsExactly(restoredPosition);
+    }
+
     @Test
     void snapshotReadDoesNotRequireThePositionThatAnIdleWatchRepeats() {
         home.handler = request -> Response.newBuilder()

@@ -120,6 +120,19 @@ public final class PeerRecords {
         saveChanges();
     }
 
+    /** See {@link NodeRecord#getUndoneOffset}. */
+    public long getUndoneOffset() {
+        return identity.getUndoneOffset();
+    }
+
+    public void saveUndoneOffset(long undoneOffset) {
+        if (undoneOffset != identity.getUndoneOffset()) {
+            identity = identity.toBuilder().setUndoneOffset(undoneOffset).build();
+            isChanged = true;
+            saveChanges();
+        }
+    }
+
     /** Returns the longest duration of a lease that may still be in use. */
     public long getMaxLeaseNanos() {
         return identity.getMaxLeaseNanos();

@@ -171,7 +171,7 @@ final class Controller {
         if (request.getSkippedMemberIdsCount() > 0) {
             monitor.handleForcedStart(request.getMemberId(), request.getSkippedMemberIdsList());
         } else {
-            jumpRequests.addRequest(request.getMemberId(), request.getToken());
+            jumpRequests.addRequest(request);
         }
         needsPlan = true;
     }

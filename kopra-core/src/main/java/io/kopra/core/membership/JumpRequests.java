@@ -3,15 +3,17 @@ package io.kopra.core.membership;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The members that have asked for the positions of their shards to jump. One map answers all of them. */
 final class JumpRequests {
     /** A member repeats its request, so an expired one has been answered or is from a stopped process. */
-    private record Request(long token, long expiryNanos) {}
+    private record Request(long token, long undoneOffset, long expiryNanos) {}
 
     private final NodeRuntime runtime;
     private final Map<Integer, Request> requestsByMemberId = new HashMap<>();
@@ -20,10 +22,13 @@ final class JumpRequests {
         this.runtime = runtime;
     }
 
-    void addRequest(int memberId, long token) {
+    void addRequest(JumpRequest request) {
         requestsByMemberId.put(
-                memberId,
-                new Request(token, runtime.getNowNanos() + runtime.intervals().leaseNanos()));
+                request.getMemberId(),
+                new Request(
+                        request.getToken(),
+                        request.getUndoneOffset(),
+                        runtime.getNowNanos() + runtime.intervals().leaseNanos()));
     }
 
     /** Returns the map that answers the requests, or {@code shardMap} itself if it does. */
@@ -33,7 +38,7 @@ final class JumpRequests {
             return shardMap;
         }
         MapEditor editor = new MapEditor(shardMap);
-        IntStream.Builder shards = IntStream.builder();
+        Map<Integer, Long> undoneOffsetsByShard = new TreeMap<>();
         for (Member member : shardMap.getMembersList()) {
             Request request = requestsByMemberId.get(member.getMemberId());
             if (request != null && request.token() != member.getJumpToken()) {
@@ -41,11 +46,11 @@ final class JumpRequests {
                 IntStream.range(0, shardMap.getShardsCount())
                         .filter(index -> ShardRecords.isStoredBy(
                                 shardMap.getShards(index), member.getSite(), member.getMemberId()))
-                        .forEach(shards);
+                        .forEach(index -> undoneOffsetsByShard.merge(index, request.undoneOffset(), Math::max));
             }
         }
         long wallMillis = runtime.environment().clock().getWallMillis();
-        shards.build().distinct().forEach(index -> editor.raiseShardOffset(index, wallMillis));
+        undoneOffsetsByShard.forEach((index, undoneOffset) -> editor.raiseShardOffset(index, wallMillis, undoneOffset));
         return editor.buildMap();
     }
 }

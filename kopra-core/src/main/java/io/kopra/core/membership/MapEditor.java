@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class MapEditor {
     private static final long RECOVERY_MARGIN = 20 * Positions.MIN_JUMP;
 
+    /** A map with the most shards must still fit in one row. */
+    private static final int MAX_EARLIER_OFFSET_COUNT = 4;
+
+    /** Keeps message sequences, which have the time of a jump above bit 31, below 2^63. */
+    private static final long MAX_JUMP_SECONDS = 4_000_000_000L;
+
     private final ShardMap original;
     private final long version;
     private final Map<Integer, Member> members = new TreeMap<>();
@@ -108,7 +114,7 @@ final class MapEditor {
      * microseconds, or a few jumps above it if the backup's cluster had jumped.
      */
     void startRecovery(int index, long wallMillis) {
-        raiseShardOffset(index, wallMillis);
+        raiseShardOffset(index, wallMillis, 0);
         Shard shard = shards.get(index);
         long wallMicros = TimeUnit.SECONDS.toMicros(TimeUnit.MILLISECONDS.toSeconds(wallMillis));
         long jump = Math.max(0, wallMicros - ClientPositions.computeShardOffset(original, shard)) + RECOVERY_MARGIN;
@@ -116,6 +122,7 @@ final class MapEditor {
                 index,
                 shard.toBuilder()
                         .setIsRecovering(true)
+                        .clearEarlierOffsets()
                         .setPositionOffset(shard.getPositionOffset() + jump)
                         .build());
     }
@@ -133,15 +140,34 @@ final class MapEditor {
         }
     }
 
-    /** Starts an epoch whose positions no lost history of the shard has used, also if this map was rolled back. */
-    void raiseShardOffset(int index, long wallMillis) {
+    /**
+     * Starts an epoch whose positions no lost history of the shard has used, also if this map was rolled back. They also
+     * pass {@code undoneOffset}, which is from another branch of the map, or 0.
+     */
+    void raiseShardOffset(int index, long wallMillis, long undoneOffset) {
         Shard shard = shards.get(index);
+        long offset = ClientPositions.computeShardOffset(original, shard);
+        long wallSeconds = Math.min(TimeUnit.MILLISECONDS.toSeconds(wallMillis), MAX_JUMP_SECONDS);
+        // The time since the last jump, or else since the cluster's creation, passes a lost jump from the same map.
+        long startSeconds = shard.getJumpSeconds() > 0
+                ? shard.getJumpSeconds()
+                : TimeUnit.MICROSECONDS.toSeconds(original.getPositionOffset());
+        long extraJump = startSeconds > 0 && startSeconds <= wallSeconds
+                ? TimeUnit.SECONDS.toMicros(wallSeconds - startSeconds)
+                : Positions.chooseExtraJump(wallMillis);
+        List<Long> earlierOffsets = shard.getEarlierOffsetsList();
         shards.set(
                 index,
                 shard.toBuilder()
                         .setEpoch(version)
                         .setRecoveryCount(shard.getRecoveryCount() + 1)
-                        .setPositionOffset(shard.getPositionOffset() + Positions.chooseExtraJump(wallMillis))
+                        .setPositionOffset(shard.getPositionOffset() + Math.max(0, undoneOffset - offset) + extraJump)
+                        .setJumpSeconds(Math.max(shard.getJumpSeconds() + 1, wallSeconds))
+                        .clearEarlierOffsets()
+                        .addAllEarlierOffsets(earlierOffsets.subList(
+                                Math.max(0, earlierOffsets.size() + 1 - MAX_EARLIER_OFFSET_COUNT),
+                                earlierOffsets.size()))
+                        .addEarlierOffsets(offset)
                         .build());
     }
 

@@ -22,6 +22,24 @@ public final class ClientPositions {
         return shardMap.getPositionOffset() + shard.getRecoveryCount() * Positions.MIN_JUMP + shard.getPositionOffset();
     }
 
+    /**
+     * Returns the highest offset in {@code previous} of the member's shards whose jumps {@code next} lacks, or 0. That
+     * takes two branches of the map, which a rollback of the system shard causes.
+     */
+    public static long findUndoneOffset(ShardMap previous, ShardMap next, int site, int memberId) {
+        long undoneOffset = 0;
+        for (int shard = 0; shard < next.getShardsCount(); shard++) {
+            long offset = computeShardOffset(previous, shard);
+            if (ShardRecords.isStoredBy(next.getShards(shard), site, memberId)
+                    && (computeShardOffset(next, shard) < offset
+                            || next.getShards(shard).getJumpSeconds()
+                                    < previous.getShards(shard).getJumpSeconds())) {
+                undoneOffset = Math.max(undoneOffset, offset);
+            }
+        }
+        return undoneOffset;
+    }
+
     /** Returns the offset of a group in {@code state}. */
     public static long computeOffset(long shardOffset, GroupStateOrBuilder state) {
         return shardOffset + state.getPositionOffset();

@@ -143,9 +143,9 @@ final class RunningNode implements Membership.Host {
                 peerRecords,
                 check.getAbandonedIds(),
                 membership::handleRestart);
-        jumpRequester =
-                new JumpRequester(topology, messenger, runId, check.getAbandonedIds(), membership::handleJumpRequest);
-        topology.getPendingJumps().setJumpRequired(check.requiresJump());
+        jumpRequester = new JumpRequester(
+                topology, messenger, peerRecords, runId, check.getAbandonedIds(), membership::handleJumpRequest);
+        topology.getPendingJumps().setJumpRequired(check.requiresJump() || nodeRecord.getUndoneOffset() > 0);
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         runtime.timers()
@@ -437,6 +437,7 @@ final class RunningNode implements Membership.Host {
         messenger.flushFrames(Long.MAX_VALUE);
         ShardMap previous = getShardMap();
         List<Peer> previousPeers = List.copyOf(topology.getPeers());
+        jumpRequester.checkNextMap(shardMap);
         topology.adoptShardMap(shardMap, runtime.getNowNanos());
         batches.saveShardMap(shardMap);
         roles.grantor.handleNewMap(previous);

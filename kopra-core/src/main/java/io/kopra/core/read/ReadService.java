@@ -13,6 +13,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.paxos.LeaderChoice;
@@ -106,11 +107,17 @@ public final class ReadService {
         }
     }
 
-    /** A position from before a jump does not compare with this replica's log, so only a current read covers it. */
+    /** A position from before a jump compares with this replica's log only if the map still has its offset. */
     private boolean hasReachedPosition(Replica replica, long position) {
         return position == 0
-                || (position > localVoter.getPositionOffset(replica)
-                        && position <= localVoter.getClientPosition(replica));
+                || isCommittedUnderOffset(replica, position, localVoter.getShardOffset(replica))
+                || topology.getShardMap().getShards(replica.getShard()).getEarlierOffsetsList().stream()
+                        .anyMatch(shardOffset -> isCommittedUnderOffset(replica, position, shardOffset));
+    }
+
+    private static boolean isCommittedUnderOffset(Replica replica, long position, long shardOffset) {
+        long offset = ClientPositions.computeOffset(shardOffset, replica.getState());
+        return position > offset && position <= offset + replica.getCommitPosition();
     }
 
     private void serveCurrentRead(Replica replica, VoterSet voters, PendingCall call) {

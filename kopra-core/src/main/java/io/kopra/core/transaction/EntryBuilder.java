@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The effects and state of the entry that one call would append. Its reads do not see its own mutations. */
 final class EntryBuilder {
     private static final int POSITION_BITS = 48;
+    private static final int POSITION_BITS_PER_SECOND = 31;
 
     private final EvaluationContext context;
     private final EffectsEncoder effects = new EffectsEncoder();
@@ -33,12 +34,14 @@ final class EntryBuilder {
     }
 
     /**
-     * The recovery of a lost majority reuses log positions. Its count keeps the new sequences above the high-water marks that
-     * receivers have from the lost log.
+     * A shard that has lost commits reuses log positions. The time of its jump keeps the new sequences above the high-water
+     * marks that receivers have from the lost log. Jumps of release 0.2.0 have only their count, which a rollback repeats.
      */
     MessageSequence createSequence(int index) {
+        long base = Math.max(
+                (long) state.getRecoveryCount() << POSITION_BITS, state.getJumpSeconds() << POSITION_BITS_PER_SECOND);
         return MessageSequence.newBuilder()
-                .setPosition((long) state.getRecoveryCount() << POSITION_BITS | (context.logPosition() + 1))
+                .setPosition(base + context.logPosition() + 1)
                 .setIndex(index)
                 .build();
     }

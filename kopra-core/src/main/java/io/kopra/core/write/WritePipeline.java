@@ -6,6 +6,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Clock;
@@ -366,12 +367,17 @@ public final class WritePipeline {
                 replica.getStateAt(replica.getLastPosition()),
                 replica.getLastPosition(),
                 topology.getShardMap().getBackup());
-        int recoveryCount = topology.getShardMap().getShards(replica.getShard()).getRecoveryCount();
-        return state.getPlacement().equals(placement) && state.getRecoveryCount() == recoveryCount
+        Shard shard = topology.getShardMap().getShards(replica.getShard());
+        int recoveryCount = shard.getRecoveryCount();
+        long jumpSeconds = Math.max(state.getJumpSeconds(), shard.getJumpSeconds());
+        return state.getPlacement().equals(placement)
+                        && state.getRecoveryCount() == recoveryCount
+                        && state.getJumpSeconds() == jumpSeconds
                 ? state
                 : state.toBuilder()
                         .setPlacement(placement)
                         .setRecoveryCount(recoveryCount)
+                        .setJumpSeconds(jumpSeconds)
                         .build();
     }
 

@@ -11,6 +11,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.Positions;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
@@ -141,6 +142,48 @@ class JumpScenarioTest {
         assertThat(laterRead.getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
         heal.run();
         script.auditCluster();
+    }
+
+    @Test
+    void isolatedSiteServesAReadOfAtLeastAPositionFromBeforeTwoJumps() {
+        long position = script.commitWrite(A);
+        for (int rebootCount = 0; rebootCount < 2; rebootCount++) {
+            rebootAllSites();
+        }
+        script.isolateSites(A);
+        script.runFor(2 * LEASE_NANOS);
+
+        Response response = readAtLeast(A, position);
+
+        assertThat(response.hasError()).isFalse();
+        assertThat(response.getPosition()).isGreaterThan(2 * Positions.MIN_JUMP);
+    }
+
+    @Test
+    void isolatedSiteRefusesAPositionFromBeforeAJumpThatItsReplicaLacks() {
+        script.dropMessages(message ->
+                message.receiverSite() == C && message.body().groupId().equals(GROUP_ID));
+        long position = script.commitWrite(A);
+        List.of(A, B, D).forEach(site -> script.getMachine(site).cutPower().run());
+        assertThat(script.commitWrite(A)).isGreaterThan(Positions.MIN_JUMP);
+        script.runFor(2 * LEASE_NANOS);
+        script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(readAtLeast(C, position).getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+    }
+
+    private Response readAtLeast(int site, long position) {
+        Request.Builder read = script.createRead(GROUP_ID).toBuilder();
+        read.getReadBuilder().setConsistency(Consistency.AT_LEAST).setPosition(position);
+        return script.submit(site, read.build()).awaitResponse();
+    }
+
+    private void rebootAllSites() {
+        ALL_SITES.forEach(site -> script.getMachine(site).cutPower().run());
+        script.runUntil(() -> ALL_SITES.stream()
+                .allMatch(site -> isRunning(site) && script.getMachine(site).hasDiskProof()));
+        script.runFor(2 * LEASE_NANOS);
     }
 
     private List<Runnable> stopSites(List<Integer> sites) {

@@ -4,7 +4,9 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.NodeMessage;
@@ -20,12 +22,43 @@ import java.util.stream.Stream;
  * <p>After a forced start it first asks for a map without {@code abandonedIds}, so that this node serves no group while
  * they could return with another history.
  */
-public record JumpRequester(
-        Topology topology,
-        Messenger messenger,
-        long runId,
-        Set<Integer> abandonedIds,
-        Consumer<JumpRequest> ownController) {
+public final class JumpRequester {
+    private final Topology topology;
+    private final Messenger messenger;
+    private final PeerRecords peerRecords;
+    private final Set<Integer> abandonedIds;
+    private final Consumer<JumpRequest> ownController;
+
+    /** Odd, and so never 0. */
+    private long token;
+
+    public JumpRequester(
+            Topology topology,
+            Messenger messenger,
+            PeerRecords peerRecords,
+            long runId,
+            Set<Integer> abandonedIds,
+            Consumer<JumpRequest> ownController) {
+        this.topology = topology;
+        this.messenger = messenger;
+        this.peerRecords = peerRecords;
+        this.abandonedIds = abandonedIds;
+        this.ownController = ownController;
+        token = runId;
+    }
+
+    /** Requires a new jump if {@code next} undoes one. Must precede the saving of that map, so that a restart finds the need. */
+    public void checkNextMap(ShardMap next) {
+        long undoneOffset = ClientPositions.findUndoneOffset(
+                topology.getShardMap(), next, topology.getSite(), topology.getMemberId());
+        if (undoneOffset > 0) {
+            // The other branch of the map may already have the present token.
+            token += 2;
+            peerRecords.saveUndoneOffset(Math.max(undoneOffset, peerRecords.getUndoneOffset()));
+            topology.getPendingJumps().setJumpRequired(true);
+        }
+    }
+
     /** Called once per tick, and after each new map. */
     public void advanceRequest() {
         int ownId = topology.getMemberId();
@@ -41,12 +74,17 @@ public record JumpRequester(
                             .setMemberId(ownId)
                             .addAllSkippedMemberIds(skippedIds)
                             .build());
-        } else if (member != null && member.getJumpToken() == runId) {
+        } else if (member != null && member.getJumpToken() == token) {
+            peerRecords.saveUndoneOffset(0);
             topology.getPendingJumps().setJumpRequired(false);
         } else if (topology.getPendingJumps().isJumpRequired()) {
             handleRequest(
                     ownId,
-                    JumpRequest.newBuilder().setMemberId(ownId).setToken(runId).build());
+                    JumpRequest.newBuilder()
+                            .setMemberId(ownId)
+                            .setToken(token)
+                            .setUndoneOffset(peerRecords.getUndoneOffset())
+                            .build());
         }
     }
 

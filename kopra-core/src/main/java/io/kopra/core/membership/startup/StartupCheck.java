@@ -6,6 +6,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.environment.DiskProof;
+import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.Frame;
@@ -127,7 +128,10 @@ public final class StartupCheck {
     public NodeRecord createNextRecord() {
         NodeRecord.Builder next = Runs.startRun(nodeRecord, lastSequence, runId)
                 .setMaxLeaseNanos(Math.max(
-                        nodeRecord.getMaxLeaseNanos(), runtime.intervals().leaseNanos()));
+                        nodeRecord.getMaxLeaseNanos(), runtime.intervals().leaseNanos()))
+                .setUndoneOffset(Math.max(
+                        nodeRecord.getUndoneOffset(),
+                        ClientPositions.findUndoneOffset(diskShardMap, shardMap, nodeRecord.getSite(), getMemberId())));
         if (isDiskProven || shardMap.getSitesCount() == 1) {
             return next.build();
         }

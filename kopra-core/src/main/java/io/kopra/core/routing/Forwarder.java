@@ -51,7 +51,7 @@ public final class Forwarder {
     private final Map<Long, Forward> forwards = new LinkedHashMap<>();
     /**
      * The members that are not peers, and so have no heartbeats, and that have let a call time out. Each gets probes, and
-     * no call until it answers the last one, which has this forward id.
+     * no call until it answers one, however late. All have this forward id.
      */
     private final Map<Integer, Long> probeIdsByMemberId = new TreeMap<>();
 
@@ -257,7 +257,8 @@ public final class Forwarder {
             return (nowNanos >= forward.deadlineNanos() || hasFailed) && expired.add(forward);
         });
         for (Forward forward : expired) {
-            probeIdsByMemberId.putIfAbsent(forward.memberId(), 0L);
+            probeIdsByMemberId.computeIfAbsent(
+                    forward.memberId(), _ -> runtime.requestIds().allocateId());
             abandonedCalls.addCall(forward.call(), forward.memberId());
         }
         if (nowNanos >= nextProbeNanos) {
@@ -270,7 +271,6 @@ public final class Forwarder {
         probeIdsByMemberId
                 .keySet()
                 .removeIf(memberId -> topology.findPeer(memberId) != null || topology.findMember(memberId) == null);
-        probeIdsByMemberId.replaceAll((_, _) -> runtime.requestIds().allocateId());
         probeIdsByMemberId.forEach((memberId, probeId) -> sendMessage(
                 memberId,
                 NodeMessage.newBuilder()

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The effects of recently committed entries of all groups (journal/watch.md). Each has a record in the main ring, which
@@ -50,6 +51,11 @@ public final class ChangeHistory {
     /** One larger entry is kept too. */
     private static final long MAX_DECODED_BYTES = 24 << 20;
 
+    /** Bounds the event loop's time for large entries that the cache lacks: about 160,000 mutations. */
+    private static final long MAX_TICK_DECODED_BYTES = 32 << 20;
+
+    private static final int MAX_FREE_DECODING_BYTES = 64 << 10;
+
     private record DecodedEntry(CommittedEntry entry, int encodedBytes) {
         long estimateHeapBytes() {
             return encodedBytes
@@ -61,6 +67,7 @@ public final class ChangeHistory {
     private final LinkedHashMap<Long, DecodedEntry> decodedEntries = new LinkedHashMap<>(16, 0.75f, true);
 
     private long decodedBytes;
+    private long tickDecodedBytes;
     private final ByteRing mainRing;
     private final ByteRing overflowRing;
     private final int quotaBytes;
@@ -76,6 +83,10 @@ public final class ChangeHistory {
                 firstOffset);
         this.mainRing = new ByteRing(capacityBytes - capacityBytes / 4, firstOffset);
         this.quotaBytes = capacityBytes / QUOTA_DIVISOR;
+    }
+
+    void refillDecodingBudget() {
+        tickDecodedBytes = 0;
     }
 
     void resetQuotas() {
@@ -130,8 +141,10 @@ public final class ChangeHistory {
 
     /**
      * Returns the entries of consecutive positions from {@code afterPosition + 1}, through the one that brings them to
-     * {@code maxBytes}. Returns none if any position from there through {@code latestPosition} has no record.
+     * {@code maxBytes}. Returns none if any position from there through {@code latestPosition} has no record, and
+     * null if the first is large and this tick's budget for decoding is used up.
      */
+    @Nullable
     List<CommittedEntry> readEntries(
             String groupId, long latestPosition, long latestOffset, long afterPosition, int maxBytes) {
         long position = latestPosition;
@@ -151,21 +164,35 @@ public final class ChangeHistory {
         }
 
         List<CommittedEntry> entries = new ArrayList<>();
-        for (long byteCount = 0; entries.size() < offsets.length && byteCount < maxBytes; ) {
-            DecodedEntry decoded = decodeRecord(offsets[entries.size()], ++position);
+        // The entries of one read must not evict each other, or no two watches would share them.
+        long heapBytes = 0;
+        for (long byteCount = 0;
+                entries.size() < offsets.length && byteCount < maxBytes && heapBytes < MAX_DECODED_BYTES / 3; ) {
+            DecodedEntry decoded = tryDecodeRecord(offsets[entries.size()], ++position);
+            if (decoded == null) {
+                return entries.isEmpty() ? null : entries;
+            }
             entries.add(decoded.entry());
             byteCount += decoded.encodedBytes();
+            heapBytes += decoded.estimateHeapBytes();
         }
         return entries;
     }
 
-    private DecodedEntry decodeRecord(long recordOffset, long position) {
+    private @Nullable DecodedEntry tryDecodeRecord(long recordOffset, long position) {
         DecodedEntry decoded = decodedEntries.get(recordOffset);
         if (decoded != null) {
             return decoded;
         }
         long overflowOffset = readField(recordOffset, OVERFLOW_OFFSET_FIELD);
         boolean isInOverflow = overflowRing.containsBytes(overflowOffset, Integer.BYTES);
+        boolean isLarge =
+                (isInOverflow ? overflowRing.seekTo(overflowOffset) : mainRing.seekTo(recordOffset + LENGTH_FIELD))
+                                .getInt()
+                        > MAX_FREE_DECODING_BYTES;
+        if (isLarge && tickDecodedBytes >= MAX_TICK_DECODED_BYTES) {
+            return null;
+        }
         ByteString effects = isInOverflow
                 ? readPayload(overflowRing, overflowOffset)
                 : readPayload(mainRing, recordOffset + LENGTH_FIELD);
@@ -173,6 +200,7 @@ public final class ChangeHistory {
                 CommittedEntry.decodeEntry(position, effects, isInOverflow || overflowOffset == NO_OFFSET),
                 effects.size());
         decodedBytes += decoded.estimateHeapBytes();
+        tickDecodedBytes += isLarge ? decoded.estimateHeapBytes() : 0;
         while (decodedBytes > MAX_DECODED_BYTES && !decodedEntries.isEmpty()) {
             decodedBytes -= decodedEntries.pollFirstEntry().getValue().estimateHeapBytes();
         }

@@ -49,6 +49,7 @@ public final class WatchRegistry {
     public void advanceTick() {
         tickCount++;
         selector.refillBudget();
+        history.refillDecodingBudget();
     }
 
     public boolean isWatched(String groupId) {
@@ -141,6 +142,10 @@ public final class WatchRegistry {
                 logEnd.historyOffset(),
                 watch.getNextPosition() - 1,
                 Watch.MAX_RESPONSE_BYTES);
+        if (entries == null) {
+            watch.reportError(ErrorCode.OVERLOADED, "The node is decoding large changes for other watches");
+            return;
+        }
         entries.forEach(entry -> watch.addEntry(entry, selector));
         if (entries.isEmpty()) {
             watch.skipEntries(logEnd.position());

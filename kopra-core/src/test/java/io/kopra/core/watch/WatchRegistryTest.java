@@ -287,6 +287,22 @@ class WatchRegistryTest {
         assertThat(responses.get(1).getChanges(0)).isSameAs(responses.get(0).getChanges(1));
     }
 
+    @Test
+    void decodesFewLargeEntriesInATickHoweverManyWatchesAreBehindThem() {
+        registry = new WatchRegistry(new ChangeHistory(16 << 20, new Random(1)), 1_000);
+        commitEntry(createImport(65_000));
+        commitEntry(createImport(65_000));
+
+        IntStream.range(0, 20).forEach(index -> addWatch(index % 2));
+
+        Set<Change> changes = Collections.newSetFromMap(new IdentityHashMap<>());
+        responses.forEach(response -> changes.addAll(response.getChangesList()));
+        assertThat(changes.size()).isBetween(2, 3);
+        registry.advanceTick();
+        addWatch(1);
+        assertThat(responses.getLast().getPosition()).isEqualTo(2);
+    }
+
     private static CommitRequest.Builder createImport(int rowCount) {
         CommitRequest.Builder commit = TestCalls.createCommit();
         for (int index = 0; index < rowCount; index++) {

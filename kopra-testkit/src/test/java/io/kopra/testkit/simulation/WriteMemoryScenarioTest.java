@@ -63,11 +63,13 @@ class WriteMemoryScenarioTest {
         // The safety checks know only deliveries that a sender has enqueued.
         script.cluster.removeObserver(script.testbed.checker());
 
-        List.of(delivery.build(), delivery.build(), write)
-                .forEach(call -> script.getMachine(A).submitCall(call, responses::add));
-        script.runUntil(() -> responses.size() == 3);
+        script.getMachine(A).submitCall(delivery.build(), _ -> {});
+        script.getMachine(A).submitCall(delivery.build(), responses::add);
+        script.getMachine(A).submitCall(write, responses::add);
+        script.runUntil(() -> responses.size() == 2);
 
         assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(responses.getLast().hasError()).isFalse();
         assertThat(responses.getLast().getPosition()).isEqualTo(2);
     }
 

@@ -1,0 +1,11 @@
+# What the fixes of 0.3.0 cost
+
+Release 0.2.0 (d09986c) and 5a19568 alternated three times, each with a new five-site cluster, alone on a 32-vCPU AMD EPYC virtual machine. Every run verified its answers, and none failed a request. The figures are
+transactions per server core-second. The runs are short, and `kopra cluster` sets `trust_local_clocks`, so they show neither the cost of checkpoints on cold data nor that of a client on a node's machine.
+
+| `kopra bench` | 0.2.0 | 5a19568 | Medians |
+|---|---|---|---|
+| `mail --groups 20000 --median-messages 5 --rate 60000 --threads 4 --warmup 18 --duration 8` | 10,479; 10,696; 10,142 | 9,801; 9,359; 10,056 | 6% lower |
+| `mail-write --groups 20000 --rate 15000 --warmup 6 --duration 12` | 4,015; 3,836; 4,211 | 4,049; 3,897; 3,963 | Within the spread |
+
+At least 99.78% of the writes were in budget in every run. The difference in `mail` was not traced to a fix.

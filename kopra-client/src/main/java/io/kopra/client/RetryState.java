@@ -30,7 +30,7 @@ public final class RetryState {
     }
 
     /** A replacement id is this much newer than the group's floor, which rises while the retry is in flight. */
-    private static final long ID_TIME_MARGIN_MILLIS = 5_000;
+    public static final long ID_TIME_MARGIN_MILLIS = 5_000;
 
     /**
      * A node that reports an unknown outcome has usually lost the group's leader, which the next node may be. It

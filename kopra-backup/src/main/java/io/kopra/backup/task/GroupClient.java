@@ -6,6 +6,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Query;
@@ -15,9 +16,11 @@ import io.kopra.api.proto.Writes;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
+import io.kopra.client.RetryState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -55,14 +58,29 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
                 createExport(ExportGroup.newBuilder().setCutEpoch(cutEpoch).setOmitsContents(true)));
     }
 
-    /** A resend appends an entry although it writes nothing. The client sends an id of its caller as a resend. */
+    /** If the group refuses an id of this host's time, repeats the commit with a later one. A second entry is harmless. */
     public void appendEmptyEntry(String groupId) {
-        executeCommit(
-                groupId,
-                CommitRequest.newBuilder()
-                        .setTransactionId(TransactionId.generateId(System.currentTimeMillis())
-                                .bytes())
-                        .setWrites(Writes.getDefaultInstance()));
+        callGroup(groupId, () -> {
+            CommitOutcome outcome =
+                    resendEmptyCommit(groupId, System.currentTimeMillis()).get();
+            if (outcome instanceof CommitOutcome.Unknown unknown
+                    && unknown.error().getCode() == ErrorCode.TRANSACTION_ID_TOO_OLD) {
+                outcome = resendEmptyCommit(
+                                groupId,
+                                unknown.error().getMinTransactionTimeMillis() + RetryState.ID_TIME_MARGIN_MILLIS)
+                        .get();
+            }
+            return outcome.requireCommitted();
+        });
+    }
+
+    /** A resend appends an entry although it writes nothing. The client sends an id of its caller as a resend. */
+    private CompletableFuture<CommitOutcome> resendEmptyCommit(String groupId, long creationTimeMillis) {
+        CommitRequest commit = CommitRequest.newBuilder()
+                .setTransactionId(TransactionId.generateId(creationTimeMillis).bytes())
+                .setWrites(Writes.getDefaultInstance())
+                .build();
+        return client.getAsyncClient().executeCommit(groupId, commit, timeout);
     }
 
     static ReadRequest.Builder createExport(ExportGroup.Builder query) {

@@ -37,11 +37,13 @@ import io.kopra.backup.ClusterControl;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.task.GroupClient;
 import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.GroupState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,6 +85,28 @@ class BackupRestoreTest {
     void stopCluster() throws IOException {
         GatedIncrement.gate.complete(null);
         cluster.close();
+    }
+
+    @Test
+    void appendsAnEmptyEntryToAGroupWhoseIdFloorIsAheadOfTheClock() {
+        GroupState state = GroupState.newBuilder()
+                .setTransactionFloorMillis(
+                        System.currentTimeMillis() + Duration.ofDays(1).toMillis())
+                .build();
+        CommitRequest restore = CommitRequest.newBuilder()
+                .setRestoreChunk(RestoreChunk.newBuilder()
+                        .setRestoreId(1)
+                        .setIsLast(true)
+                        .setStoredState(state.toByteString()))
+                .build();
+        long position = client.executeCommit("mailbox", restore, TIMEOUT)
+                .requireCommitted()
+                .position();
+
+        new GroupClient(client, TIMEOUT).appendEmptyEntry("mailbox");
+
+        assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
+                .isEqualTo(position + 1);
     }
 
     @Test

@@ -23,7 +23,7 @@ final class Restores {
     private Restores() {}
 
     /** Returns the index of the next chunk as a counter, or {@link #COMPLETE}. */
-    static ByteString applyChunk(RestoreChunk chunk, Authority authority, EntryBuilder entry) {
+    static ByteString applyChunk(RestoreChunk chunk, String groupId, Authority authority, EntryBuilder entry) {
         GroupState state = entry.getContext().state();
         if (chunk.getGeneration() != 0) {
             ClusterRestores.checkChunk(chunk, authority, state);
@@ -62,7 +62,7 @@ final class Restores {
         }
         RestoredTransactions.stageRecords(chunk, authority, entry);
         if (chunk.getIsLast()) {
-            switchSpaces(chunk, entry);
+            switchSpaces(chunk, groupId, entry);
         }
         if (chunk.getGeneration() != 0) {
             ClusterRestores.restoreQueues(chunk, entry);
@@ -70,7 +70,7 @@ final class Restores {
         return chunk.getIsLast() ? COMPLETE : Counters.encodeCounter(chunk.getChunkIndex() + 1);
     }
 
-    private static void switchSpaces(RestoreChunk lastChunk, EntryBuilder entry) {
+    private static void switchSpaces(RestoreChunk lastChunk, String groupId, EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         GroupState.Builder state = entry.getState();
         state.setUsesAlternateRows(!state.getUsesAlternateRows())
@@ -80,6 +80,7 @@ final class Restores {
         if (lastChunk.getIsDeleted()) {
             if (lastChunk.getGeneration() == 0) {
                 Inbox.deleteDeadLetters(entry);
+                Inbox.discardOwnMessages(groupId, entry);
             }
             ResultEraser.startErasure(entry);
         }

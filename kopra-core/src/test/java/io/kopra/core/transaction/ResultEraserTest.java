@@ -120,6 +120,19 @@ class ResultEraserTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreDiscardsAPendingMessageOfTheGroupToItselfOnlyIfItDeletesTheGroup(boolean isDeleted) {
+        long sendPosition = group.submitCall(createCall(TestCalls.createSend("first", List.of(TestCalls.GROUP_ID))))
+                .getPosition();
+        group.restoreBackup(group.createBackup().clearRows().setIsDeleted(isDeleted));
+
+        assertThat(group.submitCall(createOwnDelivery(sendPosition)).hasError()).isFalse();
+
+        assertThat(group.state.getDeadLetterCount()).isZero();
+        assertThat(countRowsWithSubject()).isEqualTo(isDeleted ? 0 : 1);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "damaged"})
     void repairErasesWhatAnEarlierReleaseHasKept(String nextRecordKey) {
         group.submitCall(createNamedCall("named", createProcedureCommit(SUBJECT)));

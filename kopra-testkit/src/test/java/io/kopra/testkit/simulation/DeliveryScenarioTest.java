@@ -7,32 +7,71 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which a procedure's timeout comes after the deadline of its call. */
 class DeliveryScenarioTest {
     private static final ProcedureCall SLOW_CALL =
             ProcedureCall.newBuilder().setName("slow").build();
+    private static final ByteString HANDLER_VALUE = ByteString.copyFromUtf8("handled");
+
+    private int runCount;
 
     @ParameterizedTest
     @CsvSource({"1, 500", "8, 1000", "1, 6000"})
     void messageWhoseHandlerAlwaysTimesOutBecomesADeadLetter(int senderCount, long timeoutMillis) {
         Duration timeout = Duration.ofMillis(timeoutMillis);
-        ScriptedCluster script = startCluster(timeout);
+        ScriptedCluster script = startCluster(timeout, Integer.MAX_VALUE);
+
+        deliverMessages(script, senderCount, timeout);
+
+        assertThat(runCount).isEqualTo(3 * senderCount);
+        assertThat(script.describeReplica(GROUP_ID, A).getDeadLetterCount()).isEqualTo(senderCount);
+        assertThat(listDeadLetterCodes(script)).hasSize(senderCount).containsOnly(ErrorCode.PROCEDURE_TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {500, 6000})
+    void messageWhoseHandlerTimesOutTwiceIsApplied(long timeoutMillis) {
+        Duration timeout = Duration.ofMillis(timeoutMillis);
+        ScriptedCluster script = startCluster(timeout, 2);
+
+        deliverMessages(script, 1, timeout);
+
+        assertThat(runCount).isEqualTo(3);
+        assertThat(listDeadLetterCodes(script)).isEmpty();
+        assertThat(executeQuery(script, Query.newBuilder().setScan(Scan.getDefaultInstance()))
+                        .getRowsList())
+                .extracting(Row::getValue)
+                .containsOnlyOnce(HANDLER_VALUE);
+    }
+
+    /** Each sender sends {@link #SLOW_CALL} and then a write. Checks that the writes are applied and the outboxes drained. */
+    private static void deliverMessages(ScriptedCluster script, int senderCount, Duration timeout) {
         for (String senderId : ScriptedCluster.listGroupIds(senderCount)) {
             Writes.Builder writes = Writes.newBuilder();
             writes.addMessagesBuilder().addReceiverGroupIds(GROUP_ID).setProcedureCall(SLOW_CALL);
@@ -48,13 +87,15 @@ class DeliveryScenarioTest {
 
         script.runFor(4L * senderCount * timeout.toNanos() + 10 * LEASE_NANOS);
 
-        assertThat(script.describeReplica(GROUP_ID, A).getDeadLetterCount()).isEqualTo(senderCount);
+        assertThat(ScriptedCluster.listGroupIds(senderCount))
+                .map(senderId -> script.describeReplica(senderId, D))
+                .allMatch(status -> status.getCommitPosition() > 0 && status.getOutboxMessageCount() == 0);
         assertThat(script.readCount(GROUP_ID, A)).isEqualTo(senderCount);
     }
 
     @Test
     void forwardedCallGetsTheTimeoutOfALongProcedure() {
-        ScriptedCluster script = startCluster(Duration.ofSeconds(6));
+        ScriptedCluster script = startCluster(Duration.ofSeconds(6), Integer.MAX_VALUE);
         Request request = script.createRequest(GROUP_ID)
                 .setCommit(createCommit(script).setProcedureCall(SLOW_CALL))
                 .build();
@@ -64,12 +105,33 @@ class DeliveryScenarioTest {
         assertThat(response.getError().getCode()).isEqualTo(ErrorCode.PROCEDURE_TIMEOUT);
     }
 
+    private static List<ErrorCode> listDeadLetterCodes(ScriptedCluster script) {
+        return executeQuery(script, Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()))
+                .getRowsList()
+                .stream()
+                .map(row -> StoredMessages.parseMessage(DeadLetter.parser(), row.getValue())
+                        .getError()
+                        .getCode())
+                .toList();
+    }
+
+    private static QueryResult executeQuery(ScriptedCluster script, Query.Builder query) {
+        Request request = script.createRequest(GROUP_ID)
+                .setRead(ReadRequest.newBuilder()
+                        .setConsistency(Consistency.CURRENT)
+                        .addQueries(query))
+                .build();
+        return script.awaitSuccesses(List.of(script.execute(A, request)))
+                .getFirst()
+                .getResults(0);
+    }
+
     private static CommitRequest.Builder createCommit(ScriptedCluster script) {
         return script.testbed.client().createCommit(script.testbed.registry().allocateId());
     }
 
-    /** The procedure of {@link #SLOW_CALL} ends as one does that times out in a child process. */
-    private static ScriptedCluster startCluster(Duration procedureTimeout) {
+    /** The first {@code timeoutCount} runs of {@link #SLOW_CALL} end as those that time out in a child process. */
+    private ScriptedCluster startCluster(Duration procedureTimeout, int timeoutCount) {
         Timing timing = Timing.DEFAULT;
         ScriptedCluster script = new ScriptedCluster(
                 new Timing(
@@ -91,6 +153,10 @@ class DeliveryScenarioTest {
 
             @Override
             public ByteString execute(Transaction transaction, ByteString argument) {
+                if (++runCount > timeoutCount) {
+                    transaction.putValue(Key.fromText("handler"), HANDLER_VALUE);
+                    return ByteString.EMPTY;
+                }
                 script.cluster.delayRunningJob(procedureTimeout.toNanos());
                 throw new ProcedureAbortedException(ErrorCode.PROCEDURE_TIMEOUT, "The procedure timed out");
             }

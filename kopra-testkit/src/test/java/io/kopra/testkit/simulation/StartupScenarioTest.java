@@ -231,7 +231,11 @@ class StartupScenarioTest {
         assertThat(List.of(A, B, C, D, E))
                 .map(this::getStatus)
                 .allMatch(status -> status.getState() == NodeState.RUNNING);
+        long startNanos = script.getNowNanos();
         assertThat(script.commitWrite(A)).isBetween(Positions.MIN_JUMP, 2 * Positions.MIN_JUMP);
+        assertThat(script.getNowNanos() - startNanos)
+                .as("the latency of the first commit")
+                .isLessThanOrEqualTo(ROUND_TRIP_NANOS);
         script.runFor(5 * LEASE_NANOS);
         assertThat(List.of(A, B, C, D, E)).map(this::getStatus).allMatch(status -> status.getShardMapVersion() == 2);
     }

@@ -1,7 +1,9 @@
 package io.kopra.testkit.history.check;
 
+import io.kopra.api.Positions;
 import io.kopra.testkit.history.Event.Outage;
 import io.kopra.testkit.history.Event.Outcome;
+import io.kopra.testkit.history.Event.PlacementChange;
 import io.kopra.testkit.history.Event.Write;
 import io.kopra.testkit.history.Guarantee;
 import io.kopra.testkit.history.ListEntry;
@@ -12,9 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Compares the outcome of each write with the final lists. */
 record WriteChecker(List<History> histories, Map<Integer, FinalList> lists, Violations violations) {
+    /** Divides the offset of every shard: see {@link Positions#chooseInitialOffset} and {@link Positions#chooseExtraJump}. */
+    private static final long OFFSET_UNIT = 1_000;
+
     void checkWrites() {
         Map<String, Write> writesByToken = new HashMap<>();
         for (History history : histories) {
@@ -41,12 +47,34 @@ record WriteChecker(List<History> histories, Map<Integer, FinalList> lists, Viol
             violations.addViolation(Guarantee.SERIAL_ORDER, "The final list has %s at index %d", write, index);
         }
         Long basePosition = write.basePosition();
-        // Position 0 is the empty group under every offset, so the commit after it is the first append.
         if (write.isCommitted()
                 && basePosition != null
-                && (basePosition == 0 ? index != 1 : write.result().position() != basePosition + 1)) {
+                && (basePosition == 0
+                        ? !isFirstEntry(write, index)
+                        : write.result().position() != basePosition + 1)) {
             violations.addViolation(Guarantee.BASE_POSITION, "%s did not commit directly after its base", write);
         }
+    }
+
+    /** Position 0 is the empty group under every offset, so the entry after it is at the shard's offset plus 1. */
+    private boolean isFirstEntry(Write write, int index) {
+        long position = write.result().position();
+        return index == 1
+                && position % OFFSET_UNIT == 1
+                && histories.stream()
+                        .flatMapToLong(
+                                history -> streamPositions(history, write.call().group()))
+                        .noneMatch(otherPosition -> otherPosition > 0 && otherPosition < position);
+    }
+
+    private static LongStream streamPositions(History history, int group) {
+        return LongStream.concat(
+                Observation.listObservations(history).stream()
+                        .filter(observation -> observation.call().group() == group)
+                        .mapToLong(Observation::position),
+                history.getEvents(PlacementChange.class).stream()
+                        .filter(change -> change.call().group() == group)
+                        .mapToLong(change -> change.result().position()));
     }
 
     /** Returns the call that later resends must agree with. */

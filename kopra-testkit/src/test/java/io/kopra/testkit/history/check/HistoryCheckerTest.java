@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test makes one change to a valid history, in which group 0 has two acknowledged appends. */
 class HistoryCheckerTest {
@@ -109,6 +111,26 @@ class HistoryCheckerTest {
                 3,
                 1L));
         assertThat(checkWithFinalList(FIRST, SECOND, THIRD)).containsExactly(Guarantee.BASE_POSITION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, true", "5001, 0, true", "5001, 5002, true", "2, 0, false", "5002, 0, false", "5001, 4001, false"
+    })
+    void requiresTheFirstPositionOfACommitWithBasePositionZero(long position, long placementPosition, boolean isValid) {
+        events.add(new Write(
+                createCall(1, 30),
+                WriteForm.BASE_POSITION,
+                THIRD,
+                false,
+                new Event.Result(Outcome.COMMITTED, position, null),
+                1,
+                0L));
+        events.add(createRead(1, END_NANOS, ReadKind.FINAL, createState(position, THIRD), "a"));
+        if (placementPosition != 0) {
+            otherEvents.add(new Event.PlacementChange(
+                    createCall(1, 0), "a", new Event.Result(Outcome.COMMITTED, placementPosition, null)));
+        }
+        assertThat(checkWithFinalList(FIRST, SECOND)).isEqualTo(isValid ? Set.of() : Set.of(Guarantee.BASE_POSITION));
     }
 
     @Test

@@ -90,7 +90,10 @@ public final class AsyncKopraClient implements AutoCloseable {
         return executeQuery(groupId, Requests.createScanQuery(scan), mode, timeout);
     }
 
-    /** Commits at exactly {@code basePosition + 1}, or is refused with {@code STALE_POSITION}. */
+    /**
+     * Commits directly after {@code basePosition}, or is refused with {@code STALE_POSITION}. The commit is at {@code
+     * basePosition + 1}, except that a group's first commit, after position 0, may have any positive position.
+     */
     public CompletableFuture<CommitOutcome> commitWrites(
             String groupId, long basePosition, Writes writes, Duration timeout) {
         return submitCommit(

@@ -32,7 +32,10 @@ abstract class WriteCommand implements KopraCommand {
     @Parameters(index = "0", paramLabel = "GROUP")
     String groupId = "";
 
-    @Option(names = "--base-position", paramLabel = "P", description = "Commit at exactly P + 1, or be refused.")
+    @Option(
+            names = "--base-position",
+            paramLabel = "P",
+            description = "Commit directly after position P, or be refused. 0 requires a group with no commit.")
     @Nullable
     Long basePosition;
 

@@ -85,6 +85,35 @@ class LeaseScenarioTest {
         heal.run();
     }
 
+    /** A grantor lists nothing to a member that its map has replaced, so a holder with an older map must drop the reply. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void grantIsUsedOnlyIfItsShardMapVersionIsAdopted(boolean hasNewerVersion) {
+        List<Frame> frames = new ArrayList<>();
+        Runnable removeRule = script.addRule(transmission -> {
+            if (transmission.getReceiver().getSite() == B
+                    && transmission.containsNodeMessage(NodeMessage.KindCase.LEASE_REPLY)) {
+                frames.add(transmission.getFrame());
+                transmission.dropNodeMessages(NodeMessage.KindCase.LEASE_REPLY);
+            }
+        });
+        for (int i = 0; i < 40; i++) {
+            script.runFor(LEASE_NANOS / 20);
+            List<Frame> pendingFrames = List.copyOf(frames);
+            frames.clear();
+            for (Frame frame : pendingFrames) {
+                script.getMachine(B)
+                        .deliverFrame(frame.toBuilder()
+                                .setShardMapVersion(frame.getShardMapVersion() + (hasNewerVersion ? 1 : 0))
+                                .build());
+            }
+        }
+        assertThat(script.getMachine(B).getStatus().getPeersList())
+                .extracting(PeerStatus::getHasGrant)
+                .containsOnly(!hasNewerVersion);
+        removeRule.run();
+    }
+
     @Test
     void grantIsNotUsedWhileAListedGroupIsBeingLoaded() {
         // The header cache does not hold so long an id, and the other groups evict the replica from the heap.

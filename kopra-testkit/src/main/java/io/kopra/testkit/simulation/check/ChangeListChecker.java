@@ -1,6 +1,8 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.api.Shards;
 import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
@@ -9,11 +11,13 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.AttachedMaps;
 import io.kopra.testkit.simulation.cluster.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -38,6 +42,9 @@ final class ChangeListChecker {
         final Map<AcceptId, Integer> readerSites = new HashMap<>();
         final Map<HolderGroup, Mark> listedMarks = new HashMap<>();
         final Map<Integer, List<DurableAccept>> unpassedAcceptsByHolderId = new HashMap<>();
+
+        /** The latest map that the process has attached to a frame. It need not be durable on any member. */
+        ShardMap sentMap = ShardMap.getDefaultInstance();
     }
 
     private final Function<String, Shard> getLatestRecord;
@@ -81,6 +88,13 @@ final class ChangeListChecker {
         }
     }
 
+    /** Must be called before {@link #checkReply} for the same {@code frame}. */
+    void recordAttachedMap(Frame frame) {
+        Grantor grantor = getGrantor(frame.getSenderMemberId());
+        grantor.sentMap =
+                Objects.requireNonNullElse(AttachedMaps.findNewerMap(frame, grantor.sentMap), grantor.sentMap);
+    }
+
     void checkReply(Frame frame, LeaseReply reply) {
         Grantor grantor = getGrantor(frame.getSenderMemberId());
         int holderId = frame.getReceiverMemberId();
@@ -98,6 +112,7 @@ final class ChangeListChecker {
             Violation.requireTrue(
                     accept.epoch != getLatestRecord.apply(groupId).getEpoch()
                             || accept.epoch > frame.getShardMapVersion()
+                            || isEitherMemberReplaced(frame, grantor.sentMap, groupId)
                             || Ballots.selectHigherMark(listed, mark).equals(listed)
                             || heldAccepts.isHeld(holderId, groupId, mark),
                     "change list",
@@ -110,6 +125,17 @@ final class ChangeListChecker {
                     groupId,
                     accept.sequence);
         }
+    }
+
+    /**
+     * Returns whether the sender or the receiver of {@code frame} is outside the shard of {@code groupId} in the frame's map
+     * version. The receiver drops the frame unless it has adopted that version, and then the grant permits no read there.
+     */
+    private static boolean isEitherMemberReplaced(Frame frame, ShardMap sentMap, String groupId) {
+        return sentMap.getVersion() == frame.getShardMapVersion()
+                && !sentMap.getShards(Shards.computeShard(groupId, sentMap.getShardsCount()))
+                        .getMemberIdsList()
+                        .containsAll(List.of(frame.getSenderMemberId(), frame.getReceiverMemberId()));
     }
 
     /** The member's next process may lack accepts that it was known to hold. */

@@ -130,6 +130,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             for (ReplicaMessage message : messages) {
                 getChecks(message.groupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
             }
+            changeListChecker.recordAttachedMap(frame);
             frame.getNodeMessagesList().stream()
                     .filter(NodeMessage::hasLeaseReply)
                     .forEach(message -> changeListChecker.checkReply(frame, message.getLeaseReply()));

@@ -37,6 +37,11 @@ public final class MembershipAdmin {
             return hasData(member) && getStatus(member).getState() == NodeState.RUNNING;
         }
 
+        /** Returns whether the member runs, and waits for no position jump. */
+        public boolean isServing(Member member) {
+            return isRunning(member) && getStatus(member).getWaitingReason().isEmpty();
+        }
+
         public NodeStatus getStatus(Member member) {
             return statuses.getOrDefault(member.getMemberId(), NodeStatus.getDefaultInstance());
         }
@@ -155,7 +160,7 @@ public final class MembershipAdmin {
         return admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), change.build(), timeout);
     }
 
-    /** Tells the starting {@code members} to stop waiting for silent peers, and returns once they run. */
+    /** Tells the starting {@code members} to stop waiting for silent peers, and returns once they serve. */
     public View forceStart(List<Member> members) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (Member member : members) {
@@ -165,7 +170,7 @@ public final class MembershipAdmin {
         while (true) {
             View view = fetchView();
             Member waiting = members.stream()
-                    .filter(member -> !view.isRunning(member))
+                    .filter(member -> !view.isServing(member))
                     .findFirst()
                     .orElse(null);
             if (waiting == null) {
@@ -174,7 +179,7 @@ public final class MembershipAdmin {
             if (System.nanoTime() > deadlineNanos) {
                 throw new KopraException(
                         ErrorCode.UNAVAILABLE,
-                        "Node %s has been told to start, but does not run yet. %s"
+                        "Node %s has been told to start, but does not serve yet. %s"
                                 .formatted(
                                         waiting.getNodeName(),
                                         view.getStatus(waiting).getWaitingReason()));

@@ -81,6 +81,7 @@ public record NodeSummary(
                 isLive,
                 isRunning
                         && isMember
+                        && status.getWaitingReason().isEmpty()
                         && !status.getIsWalStalled()
                         && !status.getIsDiskFull()
                         && !isCutOff(shardMap, status),
@@ -118,6 +119,9 @@ public record NodeSummary(
     private static void addProblems(List<String> problems, ShardMap shardMap, NodeStatus status) {
         if (isCutOff(shardMap, status)) {
             problems.add("reaches no majority of the sites");
+        }
+        if (!status.getWaitingReason().isEmpty()) {
+            problems.add("serves no group yet: " + status.getWaitingReason());
         }
         if (status.getIsWalStalled()) {
             problems.add("WAL is stalled");

@@ -227,7 +227,7 @@ public final class NodeCommand {
                 View view = admin.fetchView();
                 List<Member> members = nodeNames.stream()
                         .map(name -> getMemberWithData(view, name))
-                        .filter(member -> !view.isRunning(member))
+                        .filter(member -> !view.isServing(member))
                         .toList();
                 if (!acceptsDataLoss && !members.isEmpty()) {
                     throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(view, members));

@@ -88,6 +88,14 @@ class ClusterStatusTest {
     }
 
     @Test
+    void countsNoVoteOfARunningNodeThatWaitsForAJump() {
+        ClusterStatus status = summarizeCluster(SHARD_MAP, Set.of("b2"), node -> node.setWaitingReason("a jump"));
+
+        assertThat(status.unavailableShardCount()).isEqualTo(2);
+        assertThat(status.nodes()).flatMap(NodeSummary::problems).contains("serves no group yet: a jump");
+    }
+
+    @Test
     void countsVotersPerShard() {
         ClusterStatus differentShards = summarizeCluster(SHARD_MAP, Set.of("a1", "b2"), _ -> {});
 

@@ -9,6 +9,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,17 +57,22 @@ final class MapPlanner {
 
     /**
      * A member that was forced to start, and those that it skipped, may hold different histories, so one side must be
-     * rebuilt. That is the forced member if a skipped one has returned, because nothing is lost then.
+     * rebuilt. That is the forced member if a skipped one has returned, because nothing is lost then. But a forced
+     * member serves no group yet, so if a shard would have no majority without those, the skipped side is rebuilt.
      */
     private Set<Integer> chooseAbandonedMembers() {
         for (Member forced : shardMap.getMembersList()) {
-            List<Integer> skippedIds = observations.skippedIds().getOrDefault(forced.getMemberId(), List.of());
-            if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(Set.of(forced.getMemberId()))) {
-                return Set.of(forced.getMemberId());
-            }
-            Set<Integer> silentIds = skippedIds.stream()
-                    .filter(id -> !observations.isLive(id) && ShardRecords.findMemberById(shardMap, id) != null)
+            Set<Integer> forcedSide = Set.of(forced.getMemberId());
+            Set<Integer> skippedIds = observations.skippedIds().getOrDefault(forced.getMemberId(), List.of()).stream()
+                    .filter(id -> ShardRecords.findMemberById(shardMap, id) != null)
                     .collect(Collectors.toSet());
+            if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(forcedSide)) {
+                boolean staysAvailable =
+                        hasMajorityWithout(forcedSide, id -> observations.isLive(id) && !observations.isForced(id));
+                return staysAvailable || !canRebuildWithout(skippedIds) ? forcedSide : skippedIds;
+            }
+            Set<Integer> silentIds =
+                    skippedIds.stream().filter(id -> !observations.isLive(id)).collect(Collectors.toSet());
             if (!silentIds.isEmpty() && canRebuildWithout(silentIds)) {
                 return silentIds;
             }
@@ -107,11 +113,15 @@ final class MapPlanner {
 
     /** Returns whether each shard that {@code memberIds} hold has a majority of other sources that answer. */
     private boolean canRebuildWithout(Set<Integer> memberIds) {
+        return hasMajorityWithout(memberIds, observations::isLive);
+    }
+
+    private boolean hasMajorityWithout(Set<Integer> memberIds, IntPredicate sourceFilter) {
         return IntStream.range(0, shardMap.getShardsCount())
                 .mapToObj(editor::getShard)
                 .filter(shard -> ShardRecords.countSources(shard, memberIds::contains) > 0)
                 .allMatch(shard ->
-                        ShardRecords.countSources(shard, id -> !memberIds.contains(id) && observations.isLive(id))
+                        ShardRecords.countSources(shard, id -> !memberIds.contains(id) && sourceFilter.test(id))
                                 >= ShardRecords.getMajority(shard));
     }
 

@@ -189,8 +189,9 @@ final class MemberMonitor {
         Observations observations = new Observations(
                 new HashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashMap<>(), new TreeMap<>());
         views.forEach((memberId, view) -> {
-            if (!view.skippedIds.isEmpty() && view.lastSkipNanos - view.firstSkipNanos >= getLiveNanos()) {
-                observations.skippedIds().put(memberId, view.skippedIds);
+            if (!view.skippedIds.isEmpty()) {
+                boolean isOverdue = view.lastSkipNanos - view.firstSkipNanos >= getLiveNanos();
+                observations.skippedIds().put(memberId, isOverdue ? view.skippedIds : List.of());
             }
             if (view.epochToken != 0) {
                 observations.epochTokens().put(memberId, view.epochToken);

@@ -13,7 +13,8 @@ import java.util.Set;
  * @param deadIds those that have been down for the replacement delay
  * @param admissionTokens the token of the empty node that asks to replace a member
  * @param epochTokens the token of the starting member that asks for a new epoch
- * @param skippedIds the members without which a member was forced to start, once they have had time to answer
+ * @param skippedIds the members without which a member was forced to start; an empty list until they have had time to
+ *     answer
  */
 record Observations(
         Map<Integer, MemberReport> liveReports,
@@ -26,6 +27,11 @@ record Observations(
 
     boolean isLive(int memberId) {
         return liveReports.containsKey(memberId);
+    }
+
+    /** Returns whether the member was forced to start, and serves no group until a map has removed one side. */
+    boolean isForced(int memberId) {
+        return skippedIds.containsKey(memberId);
     }
 
     boolean canJoin(int memberId) {

@@ -67,6 +67,10 @@ final class Inspector {
                 .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);
+        if (topology.getPendingJumps().isJumpRequired()) {
+            status.setWaitingReason("It waits for a position jump, which needs a majority of the system shard. After"
+                    + " `kopra node force-start`, every shard of the skipped peers also needs a running majority");
+        }
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
             VoterSet voters = topology.findVoters(shard);
             if (voters != null) {

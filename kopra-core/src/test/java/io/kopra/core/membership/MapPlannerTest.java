@@ -170,11 +170,28 @@ class MapPlannerTest {
 
         planOnce(Map.of());
 
-        assertThat(shardMap.getMembersList().stream()
-                        .filter(member -> member.getState() == MemberState.INVITED)
-                        .map(Member::getNodeName)
-                        .collect(Collectors.joining(" ")))
-                .isEqualTo(expectedNames);
+        assertThat(joinInvitedNames()).isEqualTo(expectedNames);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"d0, c0", "d0 e0, a0 b0"})
+    void forcedMemberIsGivenUpOnlyIfTheUnforcedMembersAreAMajority(String otherForcedNames, String expectedNames) {
+        List.of(otherForcedNames.split(" "))
+                .forEach(name -> skippedIds.put(getMember(name).getMemberId(), List.of()));
+        skippedIds.put(
+                getMember("c0").getMemberId(),
+                List.of(getMember("a0").getMemberId(), getMember("b0").getMemberId()));
+
+        planOnce(Map.of());
+
+        assertThat(joinInvitedNames()).isEqualTo(expectedNames);
+    }
+
+    private String joinInvitedNames() {
+        return shardMap.getMembersList().stream()
+                .filter(member -> member.getState() == MemberState.INVITED)
+                .map(Member::getNodeName)
+                .collect(Collectors.joining(" "));
     }
 
     @Test

@@ -1,0 +1,125 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.testkit.simulation.cluster.Machine;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Forced starts of nodes that have lost their disk proofs, but no data. */
+class ForcedStartScenarioTest {
+    private record BlockedStart(Machine forced, String groupId, Runnable restartNeighbor) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, C})
+    void forcedMajorityKeepsItsDataIfTheSkippedMemberReturns(int skippedSite) {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+        script.createGroups(List.of(GROUP_ID));
+        script.commitWrite(B);
+        Runnable heal = script.isolateSites(skippedSite);
+        script.getMachine(skippedSite).getData().allowLossReport();
+        List<Machine> forced = Stream.of(A, B, C)
+                .filter(site -> site != skippedSite)
+                .map(script::getMachine)
+                .toList();
+        List<Integer> forcedIds =
+                forced.stream().map(machine -> getStatus(machine).getMemberId()).toList();
+        forceStartAfterReboot(script, forced);
+
+        heal.run();
+        script.commitWrite(B);
+        script.runFor(2 * LEASE_NANOS);
+        script.awaitSettledMembers();
+
+        assertThat(forced).map(machine -> getStatus(machine).getMemberId()).isEqualTo(forcedIds);
+        assertThat(getStatus(script.getMachine(skippedSite)).getMemberId()).isGreaterThan(3);
+        assertThat(script.readCount(GROUP_ID, skippedSite)).isEqualTo(2);
+        script.auditCluster();
+    }
+
+    @Test
+    @KnownBug(name = "forced_node_never_serves", failure = "the write to the forced node's shard")
+    void forcedNodeServesWhileAnotherShardOfTheSkippedMemberLacksAMajority() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        BlockedStart start = forceStartWithNeighborDown(script);
+
+        PendingResponse write = script.execute(A, script.createWrite(start.groupId()));
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(write.isAnswered() && !write.awaitResponse().hasError())
+                .as("the write to the forced node's shard")
+                .isTrue();
+    }
+
+    @Test
+    void forcedNodeReportsItsPendingJumpUntilItServes() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        BlockedStart start = forceStartWithNeighborDown(script);
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(getStatus(start.forced()).getWaitingReason()).contains("every shard of the skipped peers");
+
+        start.restartNeighbor().run();
+        script.commitWrites(A, List.of(start.groupId()), 1);
+
+        assertThat(getStatus(start.forced()).getWaitingReason()).isEmpty();
+    }
+
+    /** Stops site B and the node of site C that does not store the system shard, and forces the other one to start. */
+    private static BlockedStart forceStartWithNeighborDown(ScriptedCluster script) {
+        Machine forced = script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, C);
+        Machine neighbor = script.cluster.getMachines(List.of(C)).stream()
+                .filter(machine -> !machine.equals(forced))
+                .findFirst()
+                .orElseThrow();
+        String groupId = ScriptedCluster.listGroupIds(16).stream()
+                .filter(id -> script.cluster.findVoter(id, C).equals(forced))
+                .findFirst()
+                .orElseThrow();
+        script.createGroups(List.of(groupId));
+        script.getMachine(B).killProcess();
+        Runnable restartNeighbor = neighbor.killProcess();
+        script.commitWrites(A, List.of(groupId), 1);
+        forceStartAfterReboot(script, List.of(forced));
+        return new BlockedStart(forced, groupId, restartNeighbor);
+    }
+
+    private static ScriptedCluster startCluster(List<Integer> nodeCounts) {
+        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, nodeCounts);
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        return script;
+    }
+
+    private static void forceStartAfterReboot(ScriptedCluster script, List<Machine> machines) {
+        machines.forEach(machine -> machine.cutPower().run());
+        script.runFor(2 * LEASE_NANOS);
+        for (Machine machine : machines) {
+            assertThat(getStatus(machine).getState()).isEqualTo(NodeState.STARTING);
+            machine.changeMembership(
+                    MembershipChange.newBuilder().setForceStart(true).build(),
+                    error -> assertThat(error).isNull());
+        }
+        script.runUntil(
+                () -> machines.stream().allMatch(machine -> getStatus(machine).getState() == NodeState.RUNNING));
+    }
+
+    private static NodeStatus getStatus(Machine machine) {
+        return Objects.requireNonNull(machine.getStatus());
+    }
+}

@@ -12,6 +12,7 @@ import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.Row;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.junit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -230,6 +231,23 @@ class CommitProtocolTest {
         checkBackups();
         deleteWithoutWrites(repository, BASE_ID);
         assertThat(store.objects()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "interrupted_delete_on_full_repository_not_repeatable", failure = "the unused packs")
+    void repeatOfAnInterruptedDeleteFreesAFullRepository() {
+        int initialPackCount = store.listNames("packs").size();
+        Repository interrupted = new Repository(new MemoryStore(store.objects(), operation -> {
+            if (store.listNames("indexes").size() == PARTITION_COUNT) {
+                throw new IllegalStateException("The command has crashed after its removal of the indexes");
+            }
+            operation.run();
+        }));
+        assertThatThrownBy(() -> deleteWithoutWrites(interrupted, OLDEST_ID)).hasStackTraceContaining("has crashed");
+
+        runIgnoringRefusal(() -> deleteWithoutWrites(repository, OLDEST_ID));
+
+        assertThat(store.listNames("packs")).as("the unused packs").hasSize(initialPackCount - PARTITION_COUNT);
     }
 
     @ParameterizedTest

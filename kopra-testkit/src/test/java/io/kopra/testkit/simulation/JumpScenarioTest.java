@@ -21,8 +21,10 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -171,6 +173,27 @@ class JumpScenarioTest {
         script.runFor(2 * LEASE_NANOS);
 
         assertThat(readAtLeast(C, position).getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+    }
+
+    @Test
+    @KnownBug(name = "jump_read_precedes_tail_commit", failure = "the position of a commit that the read lacks")
+    void commitAcrossAJumpHasAHigherPositionThanAReadThatLacksIt() {
+        Runnable heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
+        PendingResponse write = script.execute(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runFor(LEASE_NANOS / 2);
+        Request.Builder read = script.createRead(GROUP_ID).toBuilder();
+        read.getReadBuilder().setConsistency(Consistency.SNAPSHOT);
+        Response snapshot =
+                script.awaitSuccesses(List.of(script.submit(A, read.build()))).getFirst();
+        assertThat(Ledger.decodeCount(snapshot)).isZero();
+
+        heal.run();
+
+        assertThat(script.awaitSuccesses(List.of(write)).getFirst().getPosition())
+                .as("the position of a commit that the read lacks")
+                .isGreaterThan(snapshot.getPosition());
     }
 
     private Response readAtLeast(int site, long position) {

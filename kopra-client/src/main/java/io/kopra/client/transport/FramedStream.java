@@ -120,6 +120,14 @@ public abstract class FramedStream extends ByteToMessageDecoder {
         closeStream(CLOSED_CAUSE);
     }
 
+    /** Netty reports no {@code channelInactive} if the channel closes while its move to another thread is queued. */
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        if (!context.channel().isOpen()) {
+            closeStream(CLOSED_CAUSE);
+        }
+    }
+
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
         closeStream(describeFailure(failure));

@@ -274,8 +274,9 @@ describe("console", () => {
     await runClusterCommand("partition", "a", "b,c,d,e");
     await waitForText("#verdict", "Writes from site a are refused for all groups. Whether other sites accept them is unknown.");
     await waitForCount("#site-map .site.unknown", 4);
-    await waitForText("#summary > div", "Queue lagunknown");
-    await waitForText("#summary > div", "Catch-upunknown");
+    // A message or a lagging replica that site a had at the cut gives a positive lower bound, never an exact total.
+    await waitForText("#summary > div", /^Queue lag(unknown|≥ [1-9])/);
+    await waitForText("#summary > div", /^Catch-up(unknown|≥ [1-9])/);
     await saveScreenshot("own-site-cut");
     await runClusterCommand("heal");
     await waitForText("#health", "Healthy");

@@ -1,0 +1,6 @@
+# The console's test assumed that no message is pending at a cut
+
+`console.test.js` cuts off the console's site under mail traffic, and expected the queue lag and the catch-up to be "unknown". It passed in one run of `.ci/run`, and timed out in the next.
+
+The console's state in that run had one pending message, 144 s old, and one lagging replica. With a partial view the console shows "unknown" for a total of 0, and otherwise a lower bound, which is right.
+So the test was wrong. It now accepts "unknown" or a positive lower bound, and still fails on 0, on "≥ 0" and on an exact total. Its timeout and workload are unchanged.

@@ -278,6 +278,19 @@ describe("console", () => {
     await waitForText("#summary > div", /^Queue lag(unknown|≥ [1-9])/);
     await waitForText("#summary > div", /^Catch-up(unknown|≥ [1-9])/);
     await saveScreenshot("own-site-cut");
+    for (const { ageMs, laggingCount, unreadCount, queueText, catchUpText } of [
+      { ageMs: 143_799, laggingCount: 3, unreadCount: 1, queueText: "≥ 2.4 min", catchUpText: "≥ 2replicas" },
+      { ageMs: 0, laggingCount: 0, unreadCount: 0, queueText: "unknown", catchUpText: "unknown" },
+    ]) {
+      await page.route("**/api/state", async (route) => {
+        const state = await (await route.fetch()).json();
+        Object.assign(state.cluster, { oldest_message_age_ms: ageMs, lagging_group_count: laggingCount });
+        await route.fulfill({ json: { ...state, unread_change_count: unreadCount } });
+      });
+      await waitForText("#summary > div", `Queue lag${queueText}`);
+      await waitForText("#summary > div", `Catch-up${catchUpText}`);
+      await page.unrouteAll({ behavior: "wait" });
+    }
     await runClusterCommand("heal");
     await waitForText("#health", "Healthy");
   });

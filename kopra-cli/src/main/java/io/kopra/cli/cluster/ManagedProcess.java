@@ -89,7 +89,7 @@ record ManagedProcess(String name, Path identityFile, Path logFile) {
             case KILL -> handle.get().destroyForcibly();
             case STOP, CONT -> {
                 // The JDK sends only the other two signals.
-                String script = "kill -s %s %d".formatted(signal, handle.get().pid());
+                String script = "kill -s %s %s".formatted(signal, handle.get().pid());
                 if (new ProcessBuilder("sh", "-c", script).start().waitFor() != 0 && isAlive()) {
                     throw new IOException("Cannot send SIG%s to %s".formatted(signal, name));
                 }

@@ -57,7 +57,7 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     public URI getUri() {
-        return URI.create("http://%s:%d/".formatted(LOOPBACK_ADDRESS, port));
+        return URI.create("http://%s:%s/".formatted(LOOPBACK_ADDRESS, port));
     }
 
     @Override

@@ -83,8 +83,8 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
         options.add("-XX:+PerfDisableSharedMem");
         // The JVM refuses two collectors, and an initial heap above the maximum.
         if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            options.add("-Xmx%dm".formatted(heapBytes / MIB));
-            options.add("-Xms%dm".formatted((isHeapSmall ? heapBytes / 4 : initialHeapBytes) / MIB));
+            options.add(formatSizeOption("-Xmx", heapBytes));
+            options.add(formatSizeOption("-Xms", isHeapSmall ? heapBytes / 4 : initialHeapBytes));
         }
         if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(
@@ -121,9 +121,14 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
         // What survives two collections lives long, and each further copy of it would double the pause.
         options.add("-XX:MaxTenuringThreshold=2");
         if (!isHeapOverridden) {
-            options.add("-Xmn%dm".formatted(Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES) * 2 / 5 / MIB));
+            options.add(formatSizeOption("-Xmn", Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES) * 2 / 5));
         }
         return options;
+    }
+
+    /** Concatenates, because {@code %d} gives the digits of the locale. */
+    private static String formatSizeOption(String name, long bytes) {
+        return name + bytes / MIB + "m";
     }
 
     /** Respects a container's limit. */

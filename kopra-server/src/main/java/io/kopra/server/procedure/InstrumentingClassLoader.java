@@ -17,11 +17,16 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.net.JarURLConnection;
 import java.net.URL;
@@ -40,13 +45,15 @@ import org.jspecify.annotations.Nullable;
 final class InstrumentingClassLoader extends URLClassLoader {
     private static final ClassDesc CHECKPOINTS = ClassDesc.of(Checkpoints.class.getName());
     private static final Set<String> EXIT_METHODS =
-            Set.of("java/lang/System.exit", "java/lang/Runtime.exit", "java/lang/Runtime.halt");
+            Set.of("Ljava/lang/System;exit", "Ljava/lang/Runtime;exit", "Ljava/lang/Runtime;halt");
+    private static final String EXIT_REPLACEMENT = "refuseExit";
 
     /**
      * The inserted code changes no stack map frame, so the original frames are kept. Computing them would need every class
-     * that the code names, and a jar may lack optional ones.
+     * that the code names, and a jar may lack optional ones. A widened branch would need a new frame.
      */
-    private static final ClassFile CLASS_FILES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+    private static final ClassFile CLASS_FILES =
+            ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS, ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
 
     InstrumentingClassLoader(List<URL> jars, ClassLoader parent) {
         super(jars.toArray(URL[]::new), parent);
@@ -89,7 +96,7 @@ final class InstrumentingClassLoader extends URLClassLoader {
             return defineClass(
                     name, bytes, 0, bytes.length, new CodeSource(jar.getJarFileURL(), jar.getCertificates()));
         } catch (IllegalArgumentException _) {
-            // A method would pass the JVM's limit of 64 KiB, or the class is malformed, which the JVM then reports.
+            // The class is malformed or too new, which the JVM then reports.
             return super.findClass(name);
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);
@@ -97,42 +104,79 @@ final class InstrumentingClassLoader extends URLClassLoader {
     }
 
     private static byte[] instrumentClass(byte[] bytes) {
+        try {
+            return transformClass(bytes, true);
+        } catch (IllegalArgumentException _) {
+            // With the checks, a method would pass 64 KiB or a branch 32 KiB. Replacing an exit changes no size.
+            return transformClass(bytes, false);
+        }
+    }
+
+    private static byte[] transformClass(byte[] bytes, boolean insertsChecks) {
         return CLASS_FILES.transformClass(
                 CLASS_FILES.parse(bytes), ClassTransform.transformingMethods((method, element) -> {
                     if (element instanceof CodeModel code) {
-                        method.withCode(builder -> instrumentCode(code, builder));
+                        method.withCode(builder -> instrumentCode(code, builder, insertsChecks));
                     } else {
                         method.with(element);
                     }
                 }));
     }
 
-    private static void instrumentCode(CodeModel code, CodeBuilder builder) {
+    private static void instrumentCode(CodeModel code, CodeBuilder builder, boolean insertsChecks) {
         Set<Label> earlierLabels = new HashSet<>();
         for (CodeElement element : code) {
+            if (insertsChecks) {
+                insertCheck(builder, element, earlierLabels);
+            }
             switch (element) {
-                case LabelTarget target -> earlierLabels.add(target.label());
-                case BranchInstruction branch
-                when earlierLabels.contains(branch.target()) ->
-                    builder.invokestatic(CHECKPOINTS, "checkIteration", MTD_void);
-                case NewPrimitiveArrayInstruction array -> insertArrayCheck(builder, array.typeKind());
-                case NewReferenceArrayInstruction _ -> insertArrayCheck(builder, TypeKind.REFERENCE);
                 case InvokeInstruction call
-                when EXIT_METHODS.contains(
-                        call.owner().asInternalName() + "." + call.name().stringValue()) -> {
+                when isExit(call.owner().asSymbol(), call.name().stringValue()) -> {
                     MethodTypeDesc type = call.opcode() == Opcode.INVOKESTATIC
                             ? call.typeSymbol()
                             : call.typeSymbol()
                                     .insertParameterTypes(0, call.owner().asSymbol());
-                    builder.invokestatic(CHECKPOINTS, "refuseExit", type);
-                    continue;
+                    builder.invokestatic(CHECKPOINTS, EXIT_REPLACEMENT, type);
                 }
-                default -> {}
+                case InvokeDynamicInstruction call
+                when call.bootstrapArgs().stream()
+                        .anyMatch(constant -> !replaceExitReference(constant).equals(constant)) ->
+                    builder.invokedynamic(DynamicCallSiteDesc.of(
+                            call.bootstrapMethod(),
+                            call.name().stringValue(),
+                            call.typeSymbol(),
+                            call.bootstrapArgs().stream()
+                                    .map(InstrumentingClassLoader::replaceExitReference)
+                                    .toArray(ConstantDesc[]::new)));
+                default -> builder.with(element);
             }
-            builder.with(element);
         }
         code.findAttribute(Attributes.stackMapTable())
                 .ifPresent(frames -> builder.with(StackMapTableAttribute.of(frames.entries())));
+    }
+
+    private static boolean isExit(ClassDesc owner, String methodName) {
+        return EXIT_METHODS.contains(owner.descriptorString() + methodName);
+    }
+
+    /** A method reference, such as {@code System::exit}, is an argument of a bootstrap method. */
+    private static ConstantDesc replaceExitReference(ConstantDesc constant) {
+        return constant instanceof DirectMethodHandleDesc handle && isExit(handle.owner(), handle.methodName())
+                ? MethodHandleDesc.ofMethod(
+                        DirectMethodHandleDesc.Kind.STATIC, CHECKPOINTS, EXIT_REPLACEMENT, handle.invocationType())
+                : constant;
+    }
+
+    private static void insertCheck(CodeBuilder builder, CodeElement element, Set<Label> earlierLabels) {
+        switch (element) {
+            case LabelTarget target -> earlierLabels.add(target.label());
+            case BranchInstruction branch
+            when earlierLabels.contains(branch.target()) ->
+                builder.invokestatic(CHECKPOINTS, "checkIteration", MTD_void);
+            case NewPrimitiveArrayInstruction array -> insertArrayCheck(builder, array.typeKind());
+            case NewReferenceArrayInstruction _ -> insertArrayCheck(builder, TypeKind.REFERENCE);
+            default -> {}
+        }
     }
 
     private static void insertArrayCheck(CodeBuilder builder, TypeKind elementKind) {

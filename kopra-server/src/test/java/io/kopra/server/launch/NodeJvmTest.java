@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,19 @@ class NodeJvmTest {
 
         assertThat(jvm.createOptions(List.of())).contains(cacheOption);
         assertThat(jvm.createOptions(List.of("-XX:+UseZGC"))).doesNotContain(cacheOption);
+    }
+
+    @Test
+    void writesTheSameOptionsInALocaleWithOtherDigits() {
+        List<String> expectedOptions = jvm.createOptions(List.of());
+        Locale originalLocale = Locale.getDefault(Locale.Category.FORMAT);
+        Locale.setDefault(Locale.Category.FORMAT, Locale.of("ar", "EG"));
+        try {
+            assertThat("%d".formatted(1)).isNotEqualTo("1");
+            assertThat(jvm.createOptions(List.of())).isEqualTo(expectedOptions);
+        } finally {
+            Locale.setDefault(Locale.Category.FORMAT, originalLocale);
+        }
     }
 
     @ParameterizedTest

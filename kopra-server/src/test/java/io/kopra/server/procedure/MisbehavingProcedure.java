@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 
@@ -70,6 +71,8 @@ public final class MisbehavingProcedure implements Procedure {
             case "refuse" -> throw new ProcedureRefusedException("LOW_BALANCE", "The balance is 3");
             case "exit" -> System.exit(9);
             case "halt" -> Runtime.getRuntime().halt(9);
+            case "exit-by-reference" -> OptionalInt.of(9).ifPresent(System::exit);
+            case "halt-by-reference" -> OptionalInt.of(9).ifPresent(Runtime.getRuntime()::halt);
             case "exit-by-reflection" ->
                 System.class.getMethod("exit", int.class).invoke(null, 9);
             case "halt-by-reflection" ->

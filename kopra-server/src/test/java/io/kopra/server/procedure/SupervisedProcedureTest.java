@@ -142,7 +142,7 @@ class SupervisedProcedureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"exit", "halt"})
+    @ValueSource(strings = {"exit", "halt", "exit-by-reference", "halt-by-reference"})
     void turnsAnExitIntoAnException(String action) {
         assertThatThrownBy(() -> executeCall(action, false)).hasMessageContaining("must not exit");
     }

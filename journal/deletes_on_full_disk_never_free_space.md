@@ -24,11 +24,11 @@ that one was retried for good, without cleaning, ahead of all later deletes.
 
 **Checked on real processes.** Nodes that 0.2.0 had left stuck, with both reserves, started and resumed writes. Row deletes alone, without a group deletion, also end the refusal.
 
-**Still open: `one_batch_of_deletes_exceeds_free_space`.** A batch is applied atomically. If its deletes touch more leaves than the free space and the garbage can hold, its checkpoint still never fits, and only a larger disk
+**Left open, and [fixed later](one_batch_of_deletes_exceeds_free_space.md) without a new format.** A batch is applied atomically. If its deletes touch more leaves than the free space and the garbage can hold, its checkpoint still never fits, and only a larger disk
 helps. That takes about 120,000 leaves with the default reserve, which is more than one transaction has, and 15,000 with a reserve of 128 MiB. By reasoning, the same holds if deletes are spread so evenly over a store of more
 than a hundred times the reserve that no file gets 1% garbage. Both need deltas of more than one page, so that a checkpoint can store tombstones without folding them. That is a change of the format.
 
 **Cost.** With little space, checkpoints are more frequent and fold tombstones at once. In the script, writes resumed 8 s after the last delete with a reserve of 128 MiB, and 20 s with the default. If another program takes all space,
 the store stops after about 2,000 row writes, where it took two memtables before.
 
-**Tests.** `FullDiskTest`, on a directory with a capacity. Its last case shows the open part. `GroupStoreCrashTest` now also limits the capacity, so crashes hit the checkpoints that only clean.
+**Tests.** `FullDiskTest`, on a directory with a capacity. `GroupStoreCrashTest` now also limits the capacity, so crashes hit the checkpoints that only clean.

@@ -37,6 +37,7 @@ final class CheckpointWriter {
     private final RootIndex roots;
     private final Checkpoint previous;
     private final Memtable memtable;
+    private final boolean omitsSlicedRows;
     private final Memtable nextMemtable;
     private final Memtable victimKeys;
     private final CheckpointOutput output;
@@ -54,6 +55,7 @@ final class CheckpointWriter {
             RootIndex roots,
             Generation generation,
             Memtable memtable,
+            boolean omitsSlicedRows,
             Memtable victimKeys,
             CheckpointOutput output,
             IndexStore.Batch batch) {
@@ -62,6 +64,7 @@ final class CheckpointWriter {
         this.roots = roots;
         this.previous = generation.checkpoint();
         this.memtable = memtable;
+        this.omitsSlicedRows = omitsSlicedRows;
         this.nextMemtable = generation.active();
         this.victimKeys = victimKeys;
         this.output = output;
@@ -138,7 +141,8 @@ final class CheckpointWriter {
         roots.prefetchRoots(keys);
         for (int index = 0; index < keys.size(); index++) {
             groups.writeHeader(index, keys.get(index), batch);
-            writeGroup(keys.get(index), groups.findRows(index), writer);
+            boolean isStored = omitsSlicedRows && RowSlicer.isSliced(memtable, keys.get(index));
+            writeGroup(keys.get(index), isStored ? null : groups.findRows(index), writer);
         }
     }
 

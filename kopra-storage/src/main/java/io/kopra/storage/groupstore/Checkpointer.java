@@ -19,8 +19,8 @@ import java.util.stream.Collectors;
  *   <li>A segment is deleted only after a batch that does not refer to it is durable.
  * </ol>
  *
- * So whichever batch the index has after a crash, all of its pages exist, and all tables are at the same write. One thread
- * at a time calls this class.
+ * So whichever batch the index has after a crash, all of its pages exist, and all tables are at the same write. Only the rows
+ * of a {@link RowSlicer} may be ahead. One thread at a time calls this class.
  */
 final class Checkpointer {
     private static final int MAX_WRITE_BUFFER_BYTES = 256 << 10;
@@ -80,13 +80,32 @@ final class Checkpointer {
     /**
      * Writes and publishes the checkpoint of the frozen memtable, which ends at {@code progress}.
      *
+     * @param omitsSlicedRows whether {@link #writeSlice} has written all of its slices
      * @throws DiskFullException after undoing its work, also if its segments would exceed {@code maxBytes}
      */
-    void writeCheckpoint(StoreProgress progress, CleaningPolicy.Plan plan, long maxBytes, Runnable pauseAction)
+    void writeCheckpoint(
+            StoreProgress progress,
+            boolean omitsSlicedRows,
+            CleaningPolicy.Plan plan,
+            long maxBytes,
+            Runnable pauseAction)
             throws IOException {
         segments.limitNewBytes(maxBytes);
         Memtable frozen = Objects.requireNonNull(generations.getCurrent().frozen());
-        writeCheckpoint(frozen, progress, plan, resources.clock().millis(), pauseAction);
+        writeCheckpoint(
+                frozen, omitsSlicedRows, progress, plan, resources.clock().millis(), pauseAction);
+    }
+
+    /**
+     * Writes and publishes a checkpoint with only {@code slice} of the frozen memtable, which ends at {@code appliedSequence}.
+     * The redo sequence does not change, so a restart replays the whole memtable, and finds out if the WAL lacks a part of it.
+     *
+     * @throws DiskFullException after undoing its work, also if its segments would exceed {@code maxBytes}
+     */
+    void writeSlice(Memtable slice, long appliedSequence, CleaningPolicy.Plan plan, long maxBytes) throws IOException {
+        segments.limitNewBytes(maxBytes);
+        StoreProgress progress = new StoreProgress(appliedSequence, committedProgress.redoSequence());
+        writeCheckpoint(slice, false, progress, plan, resources.clock().millis(), Runnables.doNothing());
     }
 
     /**
@@ -103,6 +122,7 @@ final class Checkpointer {
                 .orElseThrow();
         writeCheckpoint(
                 new Memtable(new MemtableMemory(MemorySource.HEAP, 0), 0),
+                false,
                 committedProgress,
                 new CleaningPolicy.Plan(victims, true, false),
                 creationMillis,
@@ -111,6 +131,7 @@ final class Checkpointer {
 
     private void writeCheckpoint(
             Memtable memtable,
+            boolean omitsSlicedRows,
             StoreProgress progress,
             CleaningPolicy.Plan plan,
             long creationMillis,
@@ -135,8 +156,8 @@ final class Checkpointer {
                     victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
                     plan.foldsEagerly());
 
-            CheckpointWriter writer =
-                    new CheckpointWriter(settings, reader, roots, generation, memtable, victimKeys, output, batch);
+            CheckpointWriter writer = new CheckpointWriter(
+                    settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch);
             writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
 

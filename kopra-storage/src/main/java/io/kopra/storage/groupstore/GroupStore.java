@@ -33,6 +33,7 @@ public final class GroupStore implements OrderedStore, Closeable {
 
     private static final int MEMTABLE_BYTES_PER_SKIP = 32;
     private static final int MEMTABLE_BYTES_PER_ROOT_STRIPE = 128;
+    private static final int SLICES_PER_SEGMENT = 4;
     private static final Runnable NO_PAUSE = Runnables.doNothing();
 
     private final GroupStoreSettings settings;
@@ -60,6 +61,18 @@ public final class GroupStore implements OrderedStore, Closeable {
     private long lastPlanMillis;
     private boolean wasOutOfSpace;
     private boolean hasRunMaintenance;
+
+    /** No WAL has the rows of {@link #appendRows}, so their memtable is never sliced. */
+    private boolean hasAppendedRows;
+
+    private boolean hasFrozenAppendedRows;
+
+    /** Set while the frozen memtable is written in slices. */
+    private @Nullable RowSlicer slicer;
+
+    /** Slices are smaller by this power of two after checkpoints have found no space, as when they fold older deltas. */
+    private int sliceShift;
+
     private int erasedSegmentNumber;
     private int erasureCheckpointNumber;
     private volatile boolean isFlushRequested;
@@ -139,6 +152,7 @@ public final class GroupStore implements OrderedStore, Closeable {
                 new MemtableWriter(memtable).applyWrites(writes);
                 memtable.publishWrites();
                 appliedProgress = progress;
+                hasAppendedRows |= !mayRewritePages;
             });
         }
     }
@@ -386,30 +400,91 @@ public final class GroupStore implements OrderedStore, Closeable {
             Generation generation = generations.getCurrent();
             isFlushRequested = false;
             frozenProgress = appliedProgress;
+            hasFrozenAppendedRows = hasAppendedRows;
+            hasAppendedRows = false;
             generations.publishGeneration(new Generation(next, generation.active(), generation.checkpoint()));
         }
     }
 
     private void writeFrozenMemtable(CleaningPolicy.Plan plan, Runnable pauseAction) throws IOException {
         Memtable frozen = Objects.requireNonNull(generations.getCurrent().frozen());
-        // After cleaning, the plan's victims may be gone.
-        CleaningPolicy.Plan currentPlan =
-                reclaimSpace(frozen) ? new CleaningPolicy.Plan(List.of(), false, plan.foldsEagerly()) : plan;
+        boolean hasCleaned = reclaimSpace(frozen);
+        if (slicer == null && needsSlices(frozen)) {
+            slicer = new RowSlicer(frozen);
+        }
+        boolean isSliced = slicer != null;
+        if (slicer != null) {
+            while (slicer.hasMoreSlices()) {
+                writeSlice(slicer);
+            }
+            reclaimSpace(frozen);
+        }
+        // After cleaning or slices, the plan's victims may be gone.
+        writeWithinBudget(
+                frozen,
+                hasCleaned || isSliced ? new CleaningPolicy.Plan(List.of(), false, plan.foldsEagerly()) : plan,
+                (currentPlan, maxBytes) ->
+                        checkpointer.writeCheckpoint(frozenProgress, isSliced, currentPlan, maxBytes, pauseAction));
+        slicer = null;
+        sliceShift = 0;
+        checkpointer.completeCheckpoints();
+    }
+
+    private boolean needsSlices(Memtable frozen) {
+        return !hasFrozenAppendedRows
+                && (wasOutOfSpace || !spaceBudget.hasSpaceFor(frozen))
+                && frozen.getRowWriteCount() > computeSliceWriteCount();
+    }
+
+    private long computeSliceWriteCount() {
+        return Math.max(1, spaceBudget.computeSliceWriteCount() >> sliceShift);
+    }
+
+    private void writeSlice(RowSlicer frozenRows) throws IOException {
+        MemtableMemory sliceMemory = new MemtableMemory(resources.memory(), settings.memtableBytes());
+        int maxSliceBytes = Math.min(settings.memtableBytes(), settings.segmentBytes()) / SLICES_PER_SEGMENT;
+        Memtable slice = new Memtable(sliceMemory, maxSliceBytes);
+        try {
+            RowSlicer.Position end = frozenRows.copySlice(slice, computeSliceWriteCount(), maxSliceBytes);
+            reclaimSpace(slice);
+            writeWithinBudget(
+                    slice,
+                    new CleaningPolicy.Plan(List.of(), false, !wasOutOfSpace),
+                    (plan, maxBytes) ->
+                            checkpointer.writeSlice(slice, frozenProgress.appliedSequence(), plan, maxBytes));
+            frozenRows.finishSlice(end);
+            sliceShift = Math.max(0, sliceShift - 1);
+            checkpointer.completeCheckpoints();
+        } finally {
+            sliceMemory.retireBlock(slice.getBlock());
+            sliceMemory.freeBlocks();
+        }
+    }
+
+    private interface CheckpointAttempt {
+        void writeCheckpoint(CleaningPolicy.Plan plan, long maxBytes) throws IOException;
+    }
+
+    private void writeWithinBudget(Memtable memtable, CleaningPolicy.Plan plan, CheckpointAttempt attempt)
+            throws IOException {
         lastCheckpointMillis = resources.clock().millis();
         wasOutOfSpace = true;
-        if (!currentPlan.foldsEagerly() || !spaceBudget.hasSpaceFor(frozen)) {
-            checkpointer.writeCheckpoint(frozenProgress, currentPlan, Long.MAX_VALUE, pauseAction);
-        } else {
-            try {
-                checkpointer.writeCheckpoint(
-                        frozenProgress, currentPlan, spaceBudget.computeMaxBytes(currentPlan.victims()), pauseAction);
-            } catch (DiskFullException e) {
-                // Eager folds also apply the older deltas, which no estimate includes.
-                checkpointer.writeCheckpoint(frozenProgress, CleaningPolicy.Plan.NONE, Long.MAX_VALUE, pauseAction);
+        try {
+            if (!plan.foldsEagerly() || !spaceBudget.hasSpaceFor(memtable)) {
+                attempt.writeCheckpoint(plan, Long.MAX_VALUE);
+            } else {
+                try {
+                    attempt.writeCheckpoint(plan, spaceBudget.computeMaxBytes(plan.victims()));
+                } catch (DiskFullException e) {
+                    // Eager folds also apply the older deltas, which no estimate includes.
+                    attempt.writeCheckpoint(CleaningPolicy.Plan.NONE, Long.MAX_VALUE);
+                }
             }
+        } catch (DiskFullException e) {
+            sliceShift = Math.min(sliceShift + 2, Integer.SIZE);
+            throw e;
         }
         wasOutOfSpace = false;
-        checkpointer.completeCheckpoints();
     }
 
     /**

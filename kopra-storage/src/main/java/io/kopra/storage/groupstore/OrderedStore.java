@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.util.List;
 
 /**
- * An ordered store without a log of its own. It may flush at any time. After a crash it holds exactly some prefix of
- * the {@link #applyWrites} calls, which includes every flushed one.
+ * An ordered store without a log of its own. It may flush at any time. After a crash it holds some prefix of
+ * the {@link #applyWrites} calls, which includes every one below the flushed redo sequence. Of the later calls up to the flushed
+ * applied sequence, it may hold only some writes to the rows of groups.
  */
 public interface OrderedStore {
     /** Applies {@code writes} in order and records {@code progress}, all atomically. One thread at a time calls it. */

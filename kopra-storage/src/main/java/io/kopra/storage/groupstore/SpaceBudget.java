@@ -46,6 +46,12 @@ final class SpaceBudget {
                 <= freeBytes.getAsLong() - getCleaningBytes();
     }
 
+    /** Returns the most row writes of one slice, if a memtable does not fit as a whole. */
+    long computeSliceWriteCount() {
+        long spareBytes = freeBytes.getAsLong() - getCleaningBytes();
+        return Math.max(getMinBudgetBytes(), spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE) / settings.pageBytes();
+    }
+
     /** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
     long computeMaxBytes(List<Segment> victims) {
         long victimBytes = victims.stream()
@@ -82,9 +88,13 @@ final class SpaceBudget {
     private long computeBudgetBytes() {
         long spareBytes = freeBytes.getAsLong() - getCleaningBytes();
         return Math.max(
-                settings.segmentBytes() / 8,
+                getMinBudgetBytes(),
                 spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE
                         + segments.getGarbageBytes() / SPARE_BYTES_PER_CHECKPOINT_BYTE);
+    }
+
+    private long getMinBudgetBytes() {
+        return settings.segmentBytes() / 8;
     }
 
     /** Cleaning copies the live pages of a whole segment, and their ancestors, before it deletes the file. */

@@ -1,6 +1,7 @@
 package io.kopra.storage.groupstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.ReadMode;
@@ -8,7 +9,6 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.junit.KnownBug;
 import io.kopra.storage.TestBatches;
 import java.io.IOException;
 import java.time.Duration;
@@ -60,7 +60,7 @@ class FullDiskTest {
         fixture.applyWrites(createDeletes().subList(0, ROW_COUNT / ROWS_PER_DELETE / 6));
         fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
 
-        assertThat(fixture.store.readFlushedProgress().appliedSequence()).isEqualTo(fixture.sequence);
+        checkAllWritesAreFlushed();
     }
 
     @Test
@@ -72,7 +72,7 @@ class FullDiskTest {
         fixture.applyWrites(deletes.subList(225, 226));
         fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
 
-        assertThat(fixture.store.readFlushedProgress().appliedSequence()).isEqualTo(fixture.sequence);
+        checkAllWritesAreFlushed();
         assertThat(fixture.directory.measureFreeBytes()).isGreaterThan(fixture.settings.segmentBytes());
     }
 
@@ -91,8 +91,30 @@ class FullDiskTest {
     }
 
     @Test
-    @KnownBug(name = "one_batch_of_deletes_exceeds_free_space", failure = "flushed sequence")
     void freesSpaceOfOneWriteThatRewritesMoreThanTheFreeSpace() throws IOException {
+        fixture.applyWrites(createDeletes());
+        checkSpaceIsFreed();
+    }
+
+    @Test
+    void freesSpaceOfOneWriteWithScatteredRangeDeletes() throws IOException {
+        fixture.applyWrites(IntStream.range(0, ROW_COUNT / ROWS_PER_DELETE)
+                .<StoreWrite>mapToObj(index -> new StoreWrite.DeleteRange(
+                        Table.ROWS, createKey(index * ROWS_PER_DELETE), createKey(index * ROWS_PER_DELETE + 1)))
+                .toList());
+        checkSpaceIsFreed();
+    }
+
+    @Test
+    void keepsTheRedoSequenceUntilTheLastSlice() throws IOException {
+        fixture.applyWrites(createDeletes());
+        fixture.directory.scheduleFailure(100);
+        assertThatThrownBy(() -> fixture.runMaintenanceAfter(Duration.ofSeconds(1), true))
+                .isInstanceOf(IOException.class);
+        fixture.directory.scheduleFailure(-1);
+        fixture.openStore();
+        assertThat(fixture.store.readFlushedProgress()).isEqualTo(new StoreProgress(2, 2));
+
         fixture.applyWrites(createDeletes());
         checkSpaceIsFreed();
     }
@@ -101,12 +123,15 @@ class FullDiskTest {
         for (int second = 0; second < 30; second++) {
             fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
         }
-        assertThat(fixture.store.readFlushedProgress().appliedSequence())
-                .as("flushed sequence")
-                .isEqualTo(fixture.sequence);
+        checkAllWritesAreFlushed();
         assertThat(fixture.directory.measureFreeBytes()).isGreaterThan(RESERVE_BYTES * 5 / 4);
         fixture.openStore();
         checkRows();
+    }
+
+    private void checkAllWritesAreFlushed() {
+        assertThat(fixture.store.readFlushedProgress())
+                .isEqualTo(new StoreProgress(fixture.sequence, fixture.sequence + 1));
     }
 
     private void checkRows() {

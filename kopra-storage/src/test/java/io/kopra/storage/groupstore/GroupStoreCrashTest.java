@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskFullException;
 import java.io.IOException;
@@ -24,13 +25,17 @@ class GroupStoreCrashTest {
 
     @Test
     void matchesModelAndRecoversAnExactPrefix() {
+        int replayCount = 0;
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             try {
-                new Trial(seed).runTrial();
+                Trial trial = new Trial(seed);
+                trial.runTrial();
+                replayCount += trial.replayCount;
             } catch (IOException | RuntimeException | Error e) {
                 throw new AssertionError("seed=" + seed, e);
             }
         }
+        assertThat(replayCount).as("crashes between slices").isPositive();
     }
 
     @Test
@@ -63,8 +68,10 @@ class GroupStoreCrashTest {
         private record OpenSnapshot(StoreSnapshot snapshot, StoreModel model) {}
 
         final StoreFixture fixture;
+        int replayCount;
         private final SplittableRandom random;
         private final NavigableMap<Long, StoreModel> modelsBySequence = new TreeMap<>(Map.of(0L, new StoreModel()));
+        private final NavigableMap<Long, List<StoreWrite>> writesBySequence = new TreeMap<>();
         private final List<OpenSnapshot> snapshots = new ArrayList<>();
 
         Trial(long seed) throws IOException {
@@ -93,7 +100,9 @@ class GroupStoreCrashTest {
 
         void applyWrites() throws IOException {
             StoreModel model = getModel().copyModel();
-            fixture.applyWrites(model.createWrites(random));
+            List<StoreWrite> writes = model.createWrites(random);
+            fixture.applyWrites(writes);
+            writesBySequence.put(fixture.sequence, writes);
             modelsBySequence.put(fixture.sequence, model);
         }
 
@@ -109,8 +118,22 @@ class GroupStoreCrashTest {
             fixture.openStore();
             assertThat(fixture.sequence).isGreaterThanOrEqualTo(flushedSequence);
             modelsBySequence.keySet().retainAll(Set.of(fixture.sequence));
+            replaySlicedWrites();
             try (StoreSnapshot snapshot = fixture.store.acquireSnapshot()) {
                 getModel().compareAllRows(snapshot);
+            }
+        }
+
+        /** Only a crash between two slices leaves the redo sequence at or below the applied one. */
+        private void replaySlicedWrites() throws IOException {
+            long redoSequence = fixture.store.readFlushedProgress().redoSequence();
+            if (redoSequence <= fixture.sequence) {
+                fixture.store.applyWrites(
+                        writesBySequence.subMap(redoSequence, true, fixture.sequence, true).values().stream()
+                                .flatMap(List::stream)
+                                .toList(),
+                        new StoreProgress(fixture.sequence, fixture.sequence + 1));
+                replayCount++;
             }
         }
 
@@ -150,6 +173,7 @@ class GroupStoreCrashTest {
         }
 
         private void checkNoPageLeaked() throws IOException {
+            fixture.store.writeCheckpoint(); // A replay may have filled the memtable.
             fixture.applyWrites(IntStream.range(0, StoreModel.SHARD_COUNT)
                     .mapToObj(getModel()::deleteShard)
                     .toList());

@@ -42,7 +42,7 @@ final class StoreFixture {
     }
 
     void applyWrites(List<StoreWrite> writes) throws IOException {
-        store.applyWrites(writes, new StoreProgress(sequence + 1, sequence + 1));
+        store.applyWrites(writes, new StoreProgress(sequence + 1, sequence + 2));
         sequence++;
     }
 

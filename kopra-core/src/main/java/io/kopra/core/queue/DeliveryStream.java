@@ -37,6 +37,7 @@ final class DeliveryStream {
     private boolean isFailed;
     private int consecutiveFailureCount;
     private long oldestEnqueuedMillis;
+    private int largestMessageBytes;
 
     /** Whether the stream waits for a read of payloads, or is part of one. */
     boolean isReading;
@@ -65,7 +66,12 @@ final class DeliveryStream {
         return oldestEnqueuedMillis;
     }
 
-    void addListedMessage(MessageSequence sequence) {
+    int getLargestMessageBytes() {
+        return largestMessageBytes;
+    }
+
+    void addListedMessage(MessageSequence sequence, int sizeBytes) {
+        largestMessageBytes = Math.max(largestMessageBytes, sizeBytes);
         if (OutboxKeys.isBefore(listedSequence, sequence)) {
             listedSequence = sequence;
         }

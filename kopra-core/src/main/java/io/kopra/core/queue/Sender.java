@@ -249,7 +249,7 @@ final class Sender {
             streams.put(receiverGroupId, stream);
             budget.streamCount++;
         }
-        stream.addListedMessage(envelope.sequence());
+        stream.addListedMessage(envelope.sequence(), envelope.sizeBytes());
         advanceStream(stream);
     }
 
@@ -423,7 +423,7 @@ final class Sender {
                 scheduleRetry(stream);
                 return;
             }
-            stream.retryBytes = largestMessageBytes;
+            stream.retryBytes = stream.getLargestMessageBytes();
             budget.retryBytes += stream.retryBytes;
             readableStreams.add(stream);
             dispatcher.queueSender(this);

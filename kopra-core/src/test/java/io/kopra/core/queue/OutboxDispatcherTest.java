@@ -314,6 +314,23 @@ class OutboxDispatcherTest {
         assertThat(sender.state.getOutboxMessageCount()).isZero();
     }
 
+    @Test
+    void largeMessageDoesNotSerializeTheRetriesToOtherReceivers() {
+        List<String> receivers = createNames("receiver", 500);
+        network.receiverErrors = _ -> ErrorCode.NO_MAJORITY;
+        network.sendMessage("invitation", receivers);
+        network.runForMillis(2_000);
+        network.receiverErrors = groupId -> groupId.equals(RECEIVER_ID) ? null : ErrorCode.NO_MAJORITY;
+        network.sendMessage("large" + " ".repeat(1 << 20), List.of(RECEIVER_ID));
+        network.runForMillis(2_000);
+
+        network.receiverErrors = _ -> null;
+        network.runForMillis(2_000);
+
+        assertThat(receivers).allMatch(receiver -> network.listApplied(receiver).equals(List.of("invitation")));
+        assertDrained();
+    }
+
     private static List<String> createNames(String prefix, int count) {
         return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
     }

@@ -1,6 +1,8 @@
 package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
@@ -26,6 +28,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.transaction.ProcedureAbortedException;
+import io.kopra.testkit.simulation.workload.Action;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,7 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Schedules in which a procedure's timeout comes after the deadline of its call. */
+/** Schedules that delay a queued message, such as a procedure's timeout after the deadline of its call. */
 class DeliveryScenarioTest {
     private static final ProcedureCall SLOW_CALL =
             ProcedureCall.newBuilder().setName("slow").build();
@@ -68,6 +71,27 @@ class DeliveryScenarioTest {
                         .getRowsList())
                 .extracting(Row::getValue)
                 .containsOnlyOnce(HANDLER_VALUE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {400, 1000, 2000})
+    void messageIsDeliveredIfTheOnlyLiveFullSiteMissedItsEntry(long failureDelayMillis) {
+        ScriptedCluster script = ScriptedCluster.startWithGroup();
+        String receiverId = "receiver";
+        Runnable deliverMessages = script.dropMessages(
+                sent -> sent.receiverSite() == C || sent.body().groupId().equals(receiverId));
+        Action.Send send =
+                new Action.Send(List.of(receiverId), script.testbed.registry().createAction(), false);
+        Request write = script.createWrite(GROUP_ID, script.testbed.registry().createAction(send));
+        script.awaitSuccesses(List.of(script.execute(A, write)));
+        script.runFor(Duration.ofMillis(failureDelayMillis).toNanos());
+
+        List.of(A, B).forEach(site -> script.getMachine(site).killProcess());
+        script.runFor(LEASE_NANOS / 4);
+        deliverMessages.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(script.readCount(receiverId, C)).isEqualTo(1);
     }
 
     /** Each sender sends {@link #SLOW_CALL} and then a write. Checks that the writes are applied and the outboxes drained. */

@@ -107,7 +107,7 @@ public final class Messenger {
     }
 
     /** Returns the size of the unsent messages that a further one for the member would wait for. */
-    long countQueuedBytes(int memberId, Lane lane) {
+    public long countQueuedBytes(int memberId, Lane lane) {
         Channel channel = Objects.requireNonNull(channels.get(lane)).get(memberId);
         Peer relay = findRelay(memberId);
         Member nextHop = relay == null ? topology.findMember(memberId) : relay.getMember();

@@ -13,6 +13,7 @@ import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.Lane;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ForwardedCall;
@@ -218,11 +219,36 @@ public final class Forwarder {
                     .toBuilder()
                     .setPinId(response.getPinId()));
         }
-        sendMessage(
-                memberId, NodeMessage.newBuilder().setForwardedResponse(reply).build());
+        NodeMessage message =
+                NodeMessage.newBuilder().setForwardedResponse(reply).build();
+        if (Messenger.selectLane(message.getSerializedSize()) == Lane.BULK) {
+            reply.clearResponse()
+                    .setPendingBytes(messenger.countQueuedBytes(memberId, Lane.BULK) + message.getSerializedSize());
+            sendMessage(
+                    memberId,
+                    NodeMessage.newBuilder().setForwardedResponse(reply).build());
+        }
+        sendMessage(memberId, message);
+    }
+
+    /** Allows for the transfer of {@code pendingBytes}, but not beyond the call's own deadline. */
+    private void extendDeadline(long forwardId, long pendingBytes) {
+        forwards.computeIfPresent(forwardId, (_, forward) -> {
+            long deadlineNanos = Math.min(
+                    forward.deadlineNanos() + pendingBytes * NANOS_PER_BYTE,
+                    forward.call().getOrigin().deadlineNanos()
+                            + runtime.intervals().getRetryNanos());
+            return new Forward(forward.call(), forward.memberId(), deadlineNanos, forward.hasFallback());
+        });
     }
 
     public void handleResponse(ForwardedResponse response) {
+        if (response.getPendingBytes() > 0) {
+            extendDeadline(response.getForwardId(), response.getPendingBytes());
+            response.getOtherForwardIdsList()
+                    .forEach(forwardId -> extendDeadline(forwardId, response.getPendingBytes()));
+            return;
+        }
         if (!response.hasResponse()) {
             probeIdsByMemberId.values().remove(response.getForwardId());
             return;

@@ -1,14 +1,23 @@
 package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.workload.Action;
+import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -45,6 +54,35 @@ class ForwardingScenarioTest {
         resume.run();
         readRepeatedly(4);
         assertThat(callCount).hasPositiveValue();
+    }
+
+    @Test
+    void forwardedReadWaitsForALargeResponseOnASlowLink() {
+        ByteString key = ByteString.copyFromUtf8("large");
+        Action action = script.testbed
+                .registry()
+                .createAction(
+                        null,
+                        List.of(Mutations.createPut(key, ByteString.copyFrom(new byte[1_000_000]))),
+                        List.of(),
+                        0,
+                        0);
+        script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
+        script.runFor(LEASE_NANOS);
+        script.cluster.getNetwork().limitBandwidth(1 << 20);
+        Query query = Query.newBuilder().setGet(key).build();
+        Request read = script.createRequest(GROUP_ID)
+                .setRead(Ledger.createRead(Consistency.CURRENT).addAllQueries(Collections.nCopies(7, query)))
+                .build();
+        long previousForwardCount = script.getCounter(D, "forwarded_requests");
+
+        Response response = script.submit(D, read).awaitResponse();
+
+        assertThat(response.getError().getMessage()).isEmpty();
+        assertThat(response.getResultsList())
+                .filteredOn(result -> result.getValue().size() == 1_000_000)
+                .hasSize(7);
+        assertThat(script.getCounter(D, "forwarded_requests")).isEqualTo(previousForwardCount + 1);
     }
 
     private List<Response> readRepeatedly(int leaseCount) {

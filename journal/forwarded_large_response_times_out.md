@@ -1,0 +1,20 @@
+# forwarded_large_response_times_out
+
+**Found by** an independent model reading the forwarding code, and then shown on real processes.
+
+**Symptom.** With links of 2 MB/s, a read of 15 MB at a witness site failed with `UNAVAILABLE` after 3.5 s, although its timeout was 60 s. Each repeat did the same.
+The Java client then reads from another site, but a gRPC client and a read-only transaction cannot.
+
+**Cause.** A forward's timeout allowed for the size of the call, and not of the response. The node forwarded the read again while the first response was on the link,
+and the serving node refused the second because that link was full.
+
+**Fix.** A response that takes the bulk lane is preceded by a notice on the live lane, with the bytes that the link must carry first. The forwarding node extends
+its timeout by that size at 1 MB/s, the rate that it assumes for calls, and never beyond the call's own deadline. This covers watches and large results too.
+
+**Options.** Allowing for the largest possible response needs no message, but a read of 16 small rows would then wait 19 s after a lost frame.
+
+**Limits.** Below 1 MB/s, or if the call was forwarded twice, a large response can still be too late.
+
+**Cost.** One small message for each response of 256 KiB or more. An earlier build takes the notice for the answer to an unknown probe, and ignores it.
+
+**Test.** `ForwardingScenarioTest.forwardedReadWaitsForALargeResponseOnASlowLink`.

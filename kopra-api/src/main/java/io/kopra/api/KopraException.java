@@ -35,11 +35,11 @@ public class KopraException extends RuntimeException {
                 .build();
     }
 
-    public RequestError getError() {
+    public final RequestError getError() {
         return error;
     }
 
-    public ErrorCode getCode() {
+    public final ErrorCode getCode() {
         return error.getCode();
     }
 }

@@ -62,17 +62,10 @@ final class ProcedureRunner {
 
     /** A procedure must not choose a code that tells its caller to retry, so only {@code LIMIT_EXCEEDED} is kept. */
     private static KopraException createRefusal(String procedureName, Throwable failure) {
-        String description;
-        ErrorCode code = ErrorCode.PROCEDURE_FAILED;
-        try {
-            description = failure.toString();
-            description = description.substring(0, Math.min(description.length(), MAX_DESCRIPTION_CHARS));
-            if (failure instanceof KopraException refusal && refusal.getCode() == ErrorCode.LIMIT_EXCEEDED) {
-                code = ErrorCode.LIMIT_EXCEEDED;
-            }
-        } catch (Throwable overriddenMethodFailure) {
-            description = failure.getClass().getName();
-        }
+        String description = ThrowableTexts.formatThrowable(failure, Throwable::toString, MAX_DESCRIPTION_CHARS);
+        ErrorCode code = failure instanceof KopraException refusal && refusal.getCode() == ErrorCode.LIMIT_EXCEEDED
+                ? ErrorCode.LIMIT_EXCEEDED
+                : ErrorCode.PROCEDURE_FAILED;
         return new KopraException(code, "Procedure '" + procedureName + "' threw " + description);
     }
 

@@ -1,6 +1,5 @@
 package io.kopra.server.procedure;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import io.kopra.core.proto.IsolatedCall;
 import io.kopra.core.proto.IsolatedEvent;
 import io.kopra.core.proto.IsolatedFailure;
 import io.kopra.core.proto.IsolatedResult;
+import io.kopra.core.transaction.ThrowableTexts;
 import io.kopra.core.write.EvaluationTimer;
 import io.kopra.server.reactor.SystemThreadClock;
 import java.io.IOException;
@@ -87,8 +87,9 @@ final class ChildSession implements RowReader {
                     .setValue(value));
         } catch (Throwable throwable) {
             IsolatedFailure.Builder failure = event.getFailureBuilder()
-                    .setDescription(Ascii.truncate(throwable.toString(), MAX_FAILURE_CHARS, ""))
-                    .setStackTrace(Ascii.truncate(Throwables.getStackTraceAsString(throwable), MAX_FAILURE_CHARS, ""));
+                    .setDescription(ThrowableTexts.formatThrowable(throwable, Throwable::toString, MAX_FAILURE_CHARS))
+                    .setStackTrace(ThrowableTexts.formatThrowable(
+                            throwable, Throwables::getStackTraceAsString, MAX_FAILURE_CHARS));
             if (throwable instanceof KopraException exception) {
                 failure.setError(exception.getError());
             }

@@ -68,6 +68,7 @@ public final class MisbehavingProcedure implements Procedure {
         List<Object> retained = new ArrayList<>();
         switch (action) {
             case "throw" -> throw new IllegalStateException("a bug");
+            case "throw-unprintable" -> throw new UnprintableException();
             case "refuse" -> throw new ProcedureRefusedException("LOW_BALANCE", "The balance is 3");
             case "exit" -> System.exit(9);
             case "halt" -> Runtime.getRuntime().halt(9);

@@ -250,6 +250,12 @@ class SupervisedProcedureTest {
         assertThat(countCalls("failed")).isEqualTo(failedCount + 1);
     }
 
+    @Test
+    void reportsAThrowableThatAChildProcessCannotFormat() {
+        assertThatThrownBy(() -> executeCall("throw-unprintable", true))
+                .hasToString(UnprintableException.class.getName());
+    }
+
     private static double countCalls(String outcome) {
         return REGISTRY.counter("kopra.procedure.calls", "procedure", MisbehavingProcedure.NAME, "outcome", outcome)
                 .count();

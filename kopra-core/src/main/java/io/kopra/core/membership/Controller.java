@@ -9,6 +9,7 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.membership.copy.MembershipSender;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.EpochRequest;
@@ -116,11 +117,13 @@ final class Controller {
     private ShardMap planMap(ShardMap shardMap) {
         ShardMap jumped = jumpRequests.planMap(shardMap);
         if (jumped.getVersion() > shardMap.getVersion()) {
-            return jumped;
+            boolean mayHaveLostMaps = ShardRecords.getSystemShard(jumped).getRecoveryCount()
+                    > ShardRecords.getSystemShard(shardMap).getRecoveryCount();
+            return mayHaveLostMaps ? ProvisionalMaps.markProvisional(shardMap, jumped, getWallMillis()) : jumped;
         }
         ShardMap planned = MapPlanner.planMap(shardMap, monitor.collectObservations());
-        return planned.getVersion() > shardMap.getVersion()
-                ? planned
+        return planned.getVersion() > shardMap.getVersion() || ProvisionalMaps.isProvisional(shardMap)
+                ? raiseVersionIfForced(shardMap, planned)
                 : backupChanges.endExpiredCut(shardMap, runtime.getNowNanos());
     }
 
@@ -131,15 +134,39 @@ final class Controller {
                     ErrorCode.UNAVAILABLE, "Another change to the shard map is in progress"));
             return;
         }
-        int memberId = topology.getMemberId();
         updateMap(
-                shardMap -> OperatorChanges.applyChange(
-                        shardMap,
-                        change,
-                        memberId,
-                        runtime.environment().clock().getWallMillis()),
+                shardMap -> applyChange(shardMap, change),
                 ShardMaps.needsTakeover(topology.getShardMap(), change),
                 onFinished);
+    }
+
+    /** A recovery needs all surviving members, so no later map exists then. Any other change could be replaced by one. */
+    private ShardMap applyChange(ShardMap shardMap, MembershipChange change) {
+        ShardMap changed = OperatorChanges.applyChange(shardMap, change, topology.getMemberId(), getWallMillis());
+        if (changed.getVersion() == shardMap.getVersion()) {
+            return shardMap;
+        }
+        if (!change.hasDeclareLost() && (ProvisionalMaps.isProvisional(shardMap) || !topology.isHistoryVerified())) {
+            throw new KopraException(
+                    ErrorCode.UNAVAILABLE,
+                    "Nodes have restarted with no disk proof, so a node that is down may have a later shard map."
+                            + " Start a majority of each shard's voters, or run `kopra node recover`");
+        }
+        return raiseVersionIfForced(shardMap, ProvisionalMaps.markConfirmed(changed));
+    }
+
+    /** A forced map must also outrank a lost one whose version is a time. */
+    private ShardMap raiseVersionIfForced(ShardMap previous, ShardMap successor) {
+        if (successor.getVersion() - previous.getVersion() < OperatorChanges.FORCED_VERSION_STEP) {
+            return successor;
+        }
+        long version =
+                ProvisionalMaps.computeUnusedVersion(previous, getWallMillis()) + OperatorChanges.FORCED_VERSION_STEP;
+        return ProvisionalMaps.assignVersion(ProvisionalMaps.markConfirmed(successor), version);
+    }
+
+    private long getWallMillis() {
+        return runtime.environment().clock().getWallMillis();
     }
 
     private void updateMap(

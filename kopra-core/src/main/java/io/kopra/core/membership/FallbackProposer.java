@@ -8,6 +8,7 @@ import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.membership.copy.ShardCopier;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.FallbackReply;
@@ -178,7 +179,8 @@ final class FallbackProposer {
         } else {
             editor.renewEpoch(getSystemShardIndex());
         }
-        return editor.buildMap();
+        // A provisional map that the system group commits later must not undo this one.
+        return ProvisionalMaps.markConfirmed(editor.buildMap());
     }
 
     private boolean hasCopied(ShardMap shardMap) {

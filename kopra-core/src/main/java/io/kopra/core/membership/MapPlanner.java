@@ -5,6 +5,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import java.util.List;
@@ -44,6 +45,9 @@ final class MapPlanner {
             OperatorChanges.vacateMembers(editor, abandonedIds);
             return editor.buildMap();
         }
+        if (ProvisionalMaps.isProvisional(shardMap)) {
+            return planner.planProvisionalMap();
+        }
         planner.finishJoins();
         planner.admitNodes();
         planner.renewEpochs();
@@ -53,6 +57,27 @@ final class MapPlanner {
         }
         planner.removeDrainedMembers();
         return planner.editor.buildMap();
+    }
+
+    /**
+     * A member that answers has adopted this map, and so has no later one. If the others are a minority of each shard, no
+     * lost map can have moved its data or completed a restore.
+     */
+    private ShardMap planProvisionalMap() {
+        if (shardMap.getShardsList().stream().noneMatch(this::hasSilentMajority)) {
+            return ProvisionalMaps.markConfirmed(shardMap).toBuilder()
+                    .setVersion(shardMap.getVersion() + 1)
+                    .build();
+        }
+        renewEpochs();
+        return editor.buildMap();
+    }
+
+    private boolean hasSilentMajority(Shard shard) {
+        return ShardRecords.streamFallbackAcceptorIds(shard)
+                        .filter(id -> !observations.isLive(id))
+                        .count()
+                >= ShardRecords.getMajority(shard);
     }
 
     /**

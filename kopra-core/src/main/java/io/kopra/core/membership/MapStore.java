@@ -19,6 +19,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.replica.BatchWriter;
@@ -163,9 +164,10 @@ final class MapStore {
                 }));
     }
 
-    /** Adopts {@code shardMap} if it is newer, and sends it to every node: the peer graph may be disconnected. */
-    void publishMap(ShardMap shardMap) {
+    /** Adopts {@code committed} if it is newer, and sends it to every node: the peer graph may be disconnected. */
+    void publishMap(ShardMap committed) {
         ShardMap previous = getShardMap();
+        ShardMap shardMap = ProvisionalMaps.selectMap(previous, committed);
         if (shardMap.getVersion() <= previous.getVersion()) {
             return;
         }

@@ -6,6 +6,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class ShardMaps {
     /** Returns whether every shard has its intended voters, so that only a failure or an operator calls for a change. */
     public static boolean isSettled(ShardMap shardMap) {
         return countPendingMoves(shardMap) == 0
+                && !ProvisionalMaps.isProvisional(shardMap)
                 && shardMap.getMembersList().stream()
                         .map(Member::getState)
                         .noneMatch(state -> state == MemberState.INVITED || state == MemberState.LEAVING)

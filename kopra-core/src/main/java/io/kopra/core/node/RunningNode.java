@@ -21,6 +21,7 @@ import io.kopra.core.membership.startup.JumpRequester;
 import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
@@ -299,7 +300,7 @@ final class RunningNode implements Membership.Host {
         }
         ShardMap newerMap = AttachedMaps.findNewerMap(frame, getShardMap());
         if (newerMap != null && rollbackGuard.admitShardMap(frame)) {
-            adoptShardMap(newerMap);
+            adoptShardMap(ProvisionalMaps.selectMap(getShardMap(), newerMap));
         }
         if (frame.getShardMapVersion() != getShardMap().getVersion()) {
             messenger.exchangeShardMaps(frame);

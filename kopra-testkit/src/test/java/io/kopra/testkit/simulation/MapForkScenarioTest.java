@@ -10,7 +10,6 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.workload.Action;
@@ -33,9 +32,8 @@ class MapForkScenarioTest {
     MapForkScenarioTest() {
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
-        // The safety checks would report the commits and maps that the rollback loses.
+        // The safety checks would report the commits that the rollback loses.
         script.cluster.removeObserver(script.testbed.checker());
-        script.cluster.getMembership().allowForks();
         ShardMap shardMap = script.cluster.getMembership().getLatestMap();
         int systemId = ShardRecords.getSystemShard(shardMap).getMemberIds(A);
         int systemIndex = script.getMachine(0).getData().getMemberId() == systemId ? 0 : 1;
@@ -102,7 +100,6 @@ class MapForkScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "restored_system_shard_forks_map", failure = "the maps of the two nodes")
     void twoMapsWithOneVersionAreReconciled() {
         rebootMachine(otherMachine);
 

@@ -7,6 +7,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.environment.DiskProof;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.Frame;
@@ -249,7 +250,7 @@ public final class StartupCheck {
         }
         ShardMap newerMap = AttachedMaps.findNewerMap(frame, shardMap);
         if (newerMap != null && !isFinished) {
-            adoptShardMap(newerMap);
+            adoptShardMap(ProvisionalMaps.selectMap(shardMap, newerMap));
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             Handshake handshake = message.getHandshake();

@@ -18,7 +18,6 @@ import java.util.TreeMap;
 public final class MembershipHistory {
     private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
     private final Map<Integer, Integer> lostMemberSites = new TreeMap<>();
-    private boolean allowsForks;
 
     MembershipHistory(ShardMap initialShardMap) {
         recordMap(initialShardMap);
@@ -32,14 +31,9 @@ public final class MembershipHistory {
     }
 
     void recordMap(ShardMap shardMap) {
-        if (!mapsByVersion.computeIfAbsent(shardMap.getVersion(), _ -> shardMap).equals(shardMap) && !allowsForks) {
+        if (!mapsByVersion.computeIfAbsent(shardMap.getVersion(), _ -> shardMap).equals(shardMap)) {
             throw new Violation("one map", "Two different shard maps have version " + shardMap.getVersion());
         }
-    }
-
-    /** For a script that rolls back every voter of the system shard. */
-    public void allowForks() {
-        allowsForks = true;
     }
 
     public ShardMap getLatestMap() {

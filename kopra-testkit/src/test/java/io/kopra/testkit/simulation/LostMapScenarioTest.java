@@ -1,0 +1,133 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ProvisionalMaps;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three sites of two nodes. All voters of the system shard are restored from copies that lack a change of members. */
+class LostMapScenarioTest {
+    private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
+    private final List<Machine> systemMachines;
+    private final Map<Machine, MachineData.Backup> backups;
+    private final List<String> otherGroupIds;
+
+    LostMapScenarioTest() {
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        // The safety checks would report the commits that the rollback loses.
+        script.cluster.removeObserver(script.testbed.checker());
+        systemMachines = Stream.of(A, B, C)
+                .map(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
+                .toList();
+        otherGroupIds = ScriptedCluster.listGroupIds(16).stream()
+                .filter(groupId -> !systemMachines.contains(script.cluster.findVoter(groupId, A)))
+                .toList();
+        List<Runnable> restarts = killMachines(systemMachines);
+        backups = systemMachines.stream()
+                .collect(Collectors.toMap(
+                        machine -> machine, machine -> machine.getData().createBackup()));
+        restarts.forEach(Runnable::run);
+        script.runFor(2 * LEASE_NANOS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacedNodesKeepTheirShards(boolean rebootsOtherNodes) {
+        script.commitWrites(A, otherGroupIds, 1);
+        List.of(A, B).forEach(this::replaceOtherNode);
+        ShardMap lostMap = getLatestMap();
+        List<Runnable> restarts = listOtherMachines().stream()
+                .map(machine -> rebootsOtherNodes ? machine.cutPower() : machine.killProcess())
+                .toList();
+        restoreSystemMachines();
+        assertThat(getLatestMap().getVersion()).isGreaterThan(lostMap.getVersion());
+
+        restarts.forEach(Runnable::run);
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(ProvisionalMaps.isProvisional(getLatestMap())).isFalse();
+        assertThat(listVoterIds(getLatestMap())).isEqualTo(listVoterIds(lostMap));
+        assertThat(otherGroupIds).isNotEmpty().allMatch(groupId -> script.readCount(groupId, A) == 1);
+    }
+
+    @Test
+    void refusesAChangeOfMembersUntilEachShardHasAnAnsweringMajority() {
+        List<Runnable> restarts = killMachines(listOtherMachines());
+        restoreSystemMachines();
+        MembershipChange.Builder change = MembershipChange.newBuilder()
+                .setAdd(script.cluster.addMachine(A).createMember());
+        int executorIndex = script.cluster.getMachines().indexOf(systemMachines.getFirst());
+
+        restarts.get(0).run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.changeMembership(executorIndex, change))
+                .extracting(RequestError::getCode)
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+
+        restarts.get(1).run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.changeMembership(executorIndex, change)).isNull();
+    }
+
+    private void replaceOtherNode(int site) {
+        Machine replaced = script.cluster.findVoter(otherGroupIds.getFirst(), site);
+        replaced.getData().allowLossReport();
+        var node = script.cluster.addMachine(site).createMember();
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder()
+                .setNodeName(Objects.requireNonNull(replaced.getStatus()).getNodeName())
+                .setNewNodeName(node.getNodeName())
+                .setNewAddress(node.getAddress());
+        assertThat(script.changeMembership(script.cluster.getMachines().indexOf(systemMachines.getFirst()), change))
+                .isNull();
+        script.awaitSettledMembers();
+    }
+
+    private void restoreSystemMachines() {
+        systemMachines.stream()
+                .map(machine -> machine.getData().restoreBackup(Objects.requireNonNull(backups.get(machine)), false))
+                .toList()
+                .forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+    }
+
+    private List<Machine> listOtherMachines() {
+        return script.cluster.getMachines().stream()
+                .filter(machine -> !systemMachines.contains(machine))
+                .toList();
+    }
+
+    private ShardMap getLatestMap() {
+        return script.cluster.getMembership().getLatestMap();
+    }
+
+    private static List<List<Integer>> listVoterIds(ShardMap shardMap) {
+        return shardMap.getShardsList().stream()
+                .map(shard -> List.copyOf(shard.getMemberIdsList()))
+                .toList();
+    }
+
+    private static List<Runnable> killMachines(List<Machine> machines) {
+        return machines.stream().map(Machine::killProcess).toList();
+    }
+}

@@ -11,6 +11,6 @@ A member counts as forced from its first request, since the requests of two memb
 
 **Cost.** If one of the forced disks was old, rebuilding both forced members in turn would have kept the commits that only the returning peer held. They now stay in its `set-aside/`, as they would if it had returned two seconds later.
 
-**Not covered.** If the skipped member cannot be given up because [another of its shards lacks a majority](forced_node_never_serves.md), the forced members are still rebuilt in turn.
+If another shard still needs the skipped member, it is [given up only in the forced members' shards](forced_node_never_serves.md).
 
 **Tests.** `ForcedStartScenarioTest.forcedMajorityKeepsItsDataIfTheSkippedMemberReturns`, which failed before the fix, and `MapPlannerTest.forcedMemberIsGivenUpOnlyIfTheUnforcedMembersAreAMajority` for five sites.

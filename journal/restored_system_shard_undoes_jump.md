@@ -30,10 +30,9 @@ These were rejected by reasoning.
 
 ## What remains
 
-`restored_system_shard_forks_map`: the branches are not merged. Two maps with one version stay until the next change, and the losing branch's changes to members, moves and `BackupState` are lost.
-Only nodes that share no shard with the restored ones can hold the other branch, since a start without a proof asks every peer. A merge needs a rule for each field of the map; none was built.
-Sequences also rely on the controller's clock being later than at the lost jump.
+The fork itself has [its own fix](restored_system_shard_forks_map.md).
+Sequences rely on the controller's clock being later than at the lost jump.
 
 ## Tests
 
-`MapForkScenarioTest`, whose last test is expected to fail, and `MapEditorTest.jumpPassesAnUndoneOffset`.
+`MapForkScenarioTest` and `MapEditorTest.jumpPassesAnUndoneOffset`.

@@ -14,6 +14,7 @@ import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.ShardRecords;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,14 @@ public final class MembershipAdmin {
         public NodeStatus getStatus(Member member) {
             return statuses.getOrDefault(member.getMemberId(), NodeStatus.getDefaultInstance());
         }
+    }
+
+    interface ForceStartSender {
+        void sendForceStart(Member member) throws InterruptedException;
+    }
+
+    interface ViewFetcher {
+        View fetchView() throws InterruptedException;
     }
 
     private final AdminClient admin;
@@ -162,13 +171,35 @@ public final class MembershipAdmin {
 
     /** Tells the starting {@code members} to stop waiting for silent peers, and returns once they serve. */
     public View forceStart(List<Member> members) throws InterruptedException {
+        MembershipChange.Builder change = MembershipChange.newBuilder().setForceStart(true);
+        return forceStart(
+                members, member -> awaitCall(callNode(member.getAddress(), change)), this::fetchView, timeout);
+    }
+
+    static View forceStart(List<Member> members, ForceStartSender sender, ViewFetcher fetcher, Duration timeout)
+            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        for (Member member : members) {
-            awaitCall(
-                    callNode(member.getAddress(), MembershipChange.newBuilder().setForceStart(true)));
+        List<String> sentNames = new ArrayList<>();
+        try {
+            for (Member member : members) {
+                // A call that fails may still have arrived.
+                sentNames.add(member.getNodeName());
+                sender.sendForceStart(member);
+            }
+            return awaitServingMembers(members, fetcher, deadlineNanos);
+        } catch (KopraException e) {
+            throw new KopraException(
+                    e.getCode(),
+                    ("%s. The force-start is not undone: each of %s that has received it still starts without its silent"
+                                    + " peers, and gives them up. To withdraw it, restart that node before it serves")
+                            .formatted(e.getError().getMessage(), sentNames));
         }
+    }
+
+    private static View awaitServingMembers(List<Member> members, ViewFetcher fetcher, long deadlineNanos)
+            throws InterruptedException {
         while (true) {
-            View view = fetchView();
+            View view = fetcher.fetchView();
             Member waiting = members.stream()
                     .filter(member -> !view.isServing(member))
                     .findFirst()
@@ -176,13 +207,14 @@ public final class MembershipAdmin {
             if (waiting == null) {
                 return view;
             }
-            if (System.nanoTime() > deadlineNanos) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                String reason = view.getStatus(waiting).getWaitingReason();
                 throw new KopraException(
                         ErrorCode.UNAVAILABLE,
-                        "Node %s has been told to start, but does not serve yet. %s"
+                        "Node %s does not serve yet. %s"
                                 .formatted(
                                         waiting.getNodeName(),
-                                        view.getStatus(waiting).getWaitingReason()));
+                                        reason.isEmpty() ? "It does not answer with its data" : reason));
             }
             Thread.sleep(RETRY_DELAY);
         }

@@ -72,6 +72,10 @@ public record NodeSummary(
         } else {
             addProblems(problems, shardMap, status);
         }
+        if (member.getIsAbandoned()) {
+            problems.add(
+                    "given up by force-start; is rebuilt once each of its shards has a running majority without it");
+        }
         return new NodeSummary(
                 member.getNodeName(),
                 shardMap.getSites(member.getSite()).getName(),

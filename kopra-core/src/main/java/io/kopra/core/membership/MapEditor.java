@@ -75,22 +75,36 @@ final class MapEditor {
      * admission token is vacant.
      */
     void replaceLostMember(Member lost, Member.Builder successor) {
-        int site = lost.getSite();
-        int successorId = addMember(successor);
+        int successorId = addMember(successor.clearIsAbandoned());
         removeMember(lost.getMemberId());
         for (int index = 0; index < shards.size(); index++) {
-            Shard shard = shards.get(index);
-            if (ShardRecords.isStoredBy(shard, site, lost.getMemberId())) {
-                int memberId = shard.getMemberIds(site);
-                int sourceId = ShardRecords.getSourceId(shard, site);
-                boolean isReplaced = memberId == lost.getMemberId();
-                Join.Builder join = createJoin(site, sourceId == lost.getMemberId() ? ShardRecords.NO_MEMBER : sourceId)
-                        .setIsVacant(
-                                isReplaced
-                                        ? successor.getAdmissionToken() == 0
-                                        : ShardRecords.streamJoinerIds(shard).noneMatch(id -> id == memberId));
-                setMember(index, site, isReplaced ? successorId : memberId, join);
+            replaceInShard(index, lost, successorId, successor.getAdmissionToken() == 0);
+        }
+    }
+
+    /** Gives up the data of {@code skipped} only in the shards that {@code forced} stores. */
+    void abandonMember(Member skipped, Member forced) {
+        updateMember(skipped.toBuilder().setIsAbandoned(true));
+        for (int index = 0; index < shards.size(); index++) {
+            if (ShardRecords.isStoredBy(shards.get(index), forced.getSite(), forced.getMemberId())) {
+                replaceInShard(index, skipped, skipped.getMemberId(), true);
             }
+        }
+    }
+
+    private void replaceInShard(int index, Member lost, int successorId, boolean isSuccessorVacant) {
+        int site = lost.getSite();
+        Shard shard = shards.get(index);
+        if (ShardRecords.isStoredBy(shard, site, lost.getMemberId())) {
+            int memberId = shard.getMemberIds(site);
+            int sourceId = ShardRecords.getSourceId(shard, site);
+            boolean isReplaced = memberId == lost.getMemberId();
+            Join.Builder join = createJoin(site, sourceId == lost.getMemberId() ? ShardRecords.NO_MEMBER : sourceId)
+                    .setIsVacant(
+                            isReplaced
+                                    ? isSuccessorVacant
+                                    : ShardRecords.streamJoinerIds(shard).noneMatch(id -> id == memberId));
+            setMember(index, site, isReplaced ? successorId : memberId, join);
         }
     }
 

@@ -11,6 +11,7 @@ import io.kopra.core.model.SiteSets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,18 +39,18 @@ final class MapPlanner {
     /** Returns the next map, or {@code shardMap} itself if nothing can or needs to change now. */
     static ShardMap planMap(ShardMap shardMap, Observations observations) {
         MapPlanner planner = new MapPlanner(shardMap, observations);
-        Set<Integer> abandonedIds = planner.chooseAbandonedMembers();
-        if (!abandonedIds.isEmpty()) {
-            // The abandoned history may include maps.
-            MapEditor editor = new MapEditor(shardMap, shardMap.getVersion() + OperatorChanges.FORCED_VERSION_STEP);
-            OperatorChanges.vacateMembers(editor, abandonedIds);
-            return editor.buildMap();
+        for (Member forced : shardMap.getMembersList()) {
+            Set<Integer> abandonedIds = planner.chooseAbandonedMembers(forced);
+            if (!abandonedIds.isEmpty()) {
+                return planner.abandonMembers(abandonedIds, forced);
+            }
         }
         if (ProvisionalMaps.isProvisional(shardMap)) {
             return planner.planProvisionalMap();
         }
         planner.finishJoins();
         planner.admitNodes();
+        planner.vacateAbandonedMembers();
         planner.renewEpochs();
         for (int site = 0; site < shardMap.getSitesCount(); site++) {
             planner.updateAbsences(site);
@@ -85,24 +86,41 @@ final class MapPlanner {
      * rebuilt. That is the forced member if a skipped one has returned, because nothing is lost then. But a forced
      * member serves no group yet, so if a shard would have no majority without those, the skipped side is rebuilt.
      */
-    private Set<Integer> chooseAbandonedMembers() {
-        for (Member forced : shardMap.getMembersList()) {
-            Set<Integer> forcedSide = Set.of(forced.getMemberId());
-            Set<Integer> skippedIds = observations.skippedIds().getOrDefault(forced.getMemberId(), List.of()).stream()
-                    .filter(id -> ShardRecords.findMemberById(shardMap, id) != null)
-                    .collect(Collectors.toSet());
-            if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(forcedSide)) {
-                boolean staysAvailable =
-                        hasMajorityWithout(forcedSide, id -> observations.isLive(id) && !observations.isForced(id));
-                return staysAvailable || !canRebuildWithout(skippedIds) ? forcedSide : skippedIds;
-            }
-            Set<Integer> silentIds =
-                    skippedIds.stream().filter(id -> !observations.isLive(id)).collect(Collectors.toSet());
-            if (!silentIds.isEmpty() && canRebuildWithout(silentIds)) {
-                return silentIds;
+    private Set<Integer> chooseAbandonedMembers(Member forced) {
+        Set<Integer> forcedSide = Set.of(forced.getMemberId());
+        Set<Integer> skippedIds = observations.skippedIds().getOrDefault(forced.getMemberId(), List.of()).stream()
+                .filter(id -> !ShardRecords.isGivenUp(shardMap, id, forced))
+                .collect(Collectors.toSet());
+        if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(forcedSide)) {
+            boolean staysAvailable = hasMajorityWithout(
+                    forcedSide, _ -> true, id -> observations.isLive(id) && !observations.isForced(id));
+            return staysAvailable || !canServeWithout(skippedIds, forced) ? forcedSide : skippedIds;
+        }
+        Set<Integer> silentIds =
+                skippedIds.stream().filter(id -> !observations.isLive(id)).collect(Collectors.toSet());
+        return !silentIds.isEmpty() && canServeWithout(silentIds, forced) ? silentIds : Set.of();
+    }
+
+    /** A member that another shard still needs is given up only in the shards of {@code forced}. */
+    private ShardMap abandonMembers(Set<Integer> abandonedIds, Member forced) {
+        // The abandoned history may include maps.
+        MapEditor forcedEditor = new MapEditor(shardMap, shardMap.getVersion() + OperatorChanges.FORCED_VERSION_STEP);
+        if (canRebuildWithout(abandonedIds)) {
+            OperatorChanges.vacateMembers(forcedEditor, abandonedIds);
+        } else {
+            shardMap.getMembersList().stream()
+                    .filter(member -> abandonedIds.contains(member.getMemberId()))
+                    .forEach(member -> forcedEditor.abandonMember(member, forced));
+        }
+        return forcedEditor.buildMap();
+    }
+
+    private void vacateAbandonedMembers() {
+        for (Member member : editor.listMembers()) {
+            if (member.getIsAbandoned() && canRebuildWithout(Set.of(member.getMemberId()))) {
+                OperatorChanges.vacateMembers(editor, Set.of(member.getMemberId()));
             }
         }
-        return Set.of();
     }
 
     private void finishJoins() {
@@ -138,12 +156,22 @@ final class MapPlanner {
 
     /** Returns whether each shard that {@code memberIds} hold has a majority of other sources that answer. */
     private boolean canRebuildWithout(Set<Integer> memberIds) {
-        return hasMajorityWithout(memberIds, observations::isLive);
+        return hasMajorityWithout(memberIds, _ -> true, observations::isLive);
     }
 
-    private boolean hasMajorityWithout(Set<Integer> memberIds, IntPredicate sourceFilter) {
+    /** Like {@link #canRebuildWithout}, for only the shards that {@code forced} stores. */
+    private boolean canServeWithout(Set<Integer> memberIds, Member forced) {
+        return hasMajorityWithout(
+                memberIds,
+                shard -> ShardRecords.isStoredBy(shard, forced.getSite(), forced.getMemberId()),
+                observations::isLive);
+    }
+
+    private boolean hasMajorityWithout(
+            Set<Integer> memberIds, Predicate<Shard> shardFilter, IntPredicate sourceFilter) {
         return IntStream.range(0, shardMap.getShardsCount())
                 .mapToObj(editor::getShard)
+                .filter(shardFilter)
                 .filter(shard -> ShardRecords.countSources(shard, memberIds::contains) > 0)
                 .allMatch(shard ->
                         ShardRecords.countSources(shard, id -> !memberIds.contains(id) && sourceFilter.test(id))
@@ -209,6 +237,10 @@ final class MapPlanner {
                         MIN_MOVING_SHARDS,
                         shardMap.getShardsCount() / Math.max(1, owners.size()) / NODE_SHARE_DIVISOR));
         for (Member owner : owners) {
+            if (owner.getIsAbandoned()) {
+                // A copy would continue from the abandoned history on its disk.
+                continue;
+            }
             int ownerId = owner.getMemberId();
             for (int index = owner.getFirstShard(); index < owner.getFirstShard() + owner.getShardCount(); index++) {
                 Shard shard = editor.getShard(index);

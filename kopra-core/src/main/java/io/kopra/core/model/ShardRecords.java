@@ -47,6 +47,23 @@ public final class ShardRecords {
         return findMember(shardMap, member -> member.getNodeName().equals(nodeName));
     }
 
+    /** Returns whether the member is abandoned or removed, and so may remember a history that an operator has given up. */
+    public static boolean isAbandoned(ShardMap shardMap, int memberId) {
+        Member member = findMemberById(shardMap, memberId);
+        return member == null || member.getIsAbandoned();
+    }
+
+    /** Returns whether no data of member {@code skippedId} counts in any shard that {@code forced} stores. */
+    public static boolean isGivenUp(ShardMap shardMap, int skippedId, Member forced) {
+        Member skipped = findMemberById(shardMap, skippedId);
+        return skipped == null
+                || (skipped.getIsAbandoned()
+                        && shardMap.getShardsList().stream()
+                                .filter(shard -> isStoredBy(shard, forced.getSite(), forced.getMemberId()))
+                                .flatMapToInt(shard -> IntStream.concat(streamSourceIds(shard), streamJoinerIds(shard)))
+                                .noneMatch(memberId -> memberId == skippedId));
+    }
+
     public static int getMajority(Shard shard) {
         return shard.getMemberIdsCount() / 2 + 1;
     }
@@ -60,10 +77,10 @@ public final class ShardRecords {
         return null;
     }
 
-    /** Returns the epoch at which the member started to join, or 0 if it is not joining the shard. */
+    /** Returns the epoch at which the member started to join, or 0 if it is not to copy the shard. */
     public static long getJoinEpoch(Shard shard, int site, int memberId) {
         Join join = findJoin(shard, site);
-        return join != null && shard.getMemberIds(site) == memberId ? join.getEpoch() : 0;
+        return join != null && !join.getIsVacant() && shard.getMemberIds(site) == memberId ? join.getEpoch() : 0;
     }
 
     /** Returns the member that votes for {@code site}, or {@link #NO_MEMBER} while the site is joining. */

@@ -12,9 +12,9 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -54,10 +54,9 @@ class ForcedStartScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "forced_node_never_serves", failure = "the write to the forced node's shard")
     void forcedNodeServesWhileAnotherShardOfTheSkippedMemberLacksAMajority() {
         ScriptedCluster script = startCluster(List.of(1, 1, 2));
-        BlockedStart start = forceStartWithNeighborDown(script);
+        BlockedStart start = forceStartWithNeighborDown(script, true);
 
         PendingResponse write = script.execute(A, script.createWrite(start.groupId()));
         script.runFor(20 * LEASE_NANOS);
@@ -70,9 +69,9 @@ class ForcedStartScenarioTest {
     @Test
     void forcedNodeReportsItsPendingJumpUntilItServes() {
         ScriptedCluster script = startCluster(List.of(1, 1, 2));
-        BlockedStart start = forceStartWithNeighborDown(script);
+        BlockedStart start = forceStartWithNeighborDown(script, false);
         script.runFor(5 * LEASE_NANOS);
-        assertThat(getStatus(start.forced()).getWaitingReason()).contains("every shard of the skipped peers");
+        assertThat(getStatus(start.forced()).getWaitingReason()).contains("a majority of the system shard");
 
         start.restartNeighbor().run();
         script.commitWrites(A, List.of(start.groupId()), 1);
@@ -80,17 +79,75 @@ class ForcedStartScenarioTest {
         assertThat(getStatus(start.forced()).getWaitingReason()).isEmpty();
     }
 
-    /** Stops site B and the node of site C that does not store the system shard, and forces the other one to start. */
-    private static BlockedStart forceStartWithNeighborDown(ScriptedCluster script) {
-        Machine forced = script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, C);
-        Machine neighbor = script.cluster.getMachines(List.of(C)).stream()
-                .filter(machine -> !machine.equals(forced))
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skippedMemberKeepsItsOtherShardsUntilTheyCanRebuildIt(boolean restartsNodes) {
+        ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        Machine forced = findMachineInC(script, true);
+        Machine neighbor = findMachineInC(script, false);
+        Machine skipped = script.getMachine(B);
+        String forcedGroupId = findGroupId(script, forced);
+        String otherGroupId = findGroupId(script, neighbor);
+        script.createGroups(List.of(forcedGroupId, otherGroupId));
+        int forcedId = getStatus(forced).getMemberId();
+        // The safety checks would report the commits that the old disk loses.
+        script.cluster.removeObserver(script.testbed.checker());
+        Runnable reconnectA = script.isolateSites(A);
+        script.runFor(2 * LEASE_NANOS);
+        MachineData.Backup backup = forced.getData().createBackup();
+        script.commitWrites(B, List.of(forcedGroupId, otherGroupId), 3);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.isolateSites(B);
+        Runnable restartNeighbor = neighbor.killProcess();
+        forced.getData().restoreBackup(backup, false).run();
+        reconnectA.run();
+        forceStartAfterReboot(script, List.of(forced));
+        script.commitWrites(A, List.of(forcedGroupId), 1);
+        script.runFor(2 * LEASE_NANOS);
+        if (restartsNodes) {
+            List.of(forced, skipped).forEach(machine -> machine.killProcess().run());
+        }
+
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(getStatus(skipped).getMemberId()).isEqualTo(2);
+        script.commitWrites(B, List.of(forcedGroupId, otherGroupId), 1);
+        assertThat(script.readCount(forcedGroupId, B)).isEqualTo(2);
+        assertThat(script.readCount(otherGroupId, B)).isEqualTo(4);
+
+        skipped.getData().allowLossReport();
+        restartNeighbor.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+
+        assertThat(getStatus(skipped).getMemberId()).isGreaterThan(4);
+        assertThat(getStatus(forced).getMemberId()).isEqualTo(forcedId);
+        script.getMachine(A).killProcess();
+        assertThat(script.readCount(forcedGroupId, B)).isEqualTo(2);
+        assertThat(script.readCount(otherGroupId, B)).isEqualTo(4);
+    }
+
+    private static Machine findMachineInC(ScriptedCluster script, boolean storesSystemShard) {
+        Machine systemMachine = script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, C);
+        return script.cluster.getMachines(List.of(C)).stream()
+                .filter(machine -> machine.equals(systemMachine) == storesSystemShard)
                 .findFirst()
                 .orElseThrow();
-        String groupId = ScriptedCluster.listGroupIds(16).stream()
-                .filter(id -> script.cluster.findVoter(id, C).equals(forced))
+    }
+
+    private static String findGroupId(ScriptedCluster script, Machine voter) {
+        return ScriptedCluster.listGroupIds(16).stream()
+                .filter(id -> script.cluster.findVoter(id, C).equals(voter))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Stops site B and one node of site C, and forces the other one to start. */
+    private static BlockedStart forceStartWithNeighborDown(ScriptedCluster script, boolean forcesSystemVoter) {
+        Machine forced = findMachineInC(script, forcesSystemVoter);
+        Machine neighbor = findMachineInC(script, !forcesSystemVoter);
+        String groupId = findGroupId(script, forced);
         script.createGroups(List.of(groupId));
         script.getMachine(B).killProcess();
         Runnable restartNeighbor = neighbor.killProcess();

@@ -68,13 +68,15 @@ public final class ShardCleaner {
     /** Compares the shards that have data here with the current map. */
     public void reviewShards() {
         ShardMap shardMap = topology.getShardMap();
+        // An abandoned member may have the only copy of commits, and sets its data aside when it is replaced.
+        boolean keepsAllData = ShardRecords.isAbandoned(shardMap, topology.getMemberId());
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
             boolean isStored =
                     ShardRecords.isStoredBy(shardMap.getShards(shard), topology.getSite(), topology.getMemberId());
             if (isStored) {
                 occupiedShards.set(shard);
             }
-            releasedShards.set(shard, !isStored && occupiedShards.get(shard));
+            releasedShards.set(shard, !isStored && !keepsAllData && occupiedShards.get(shard));
         }
         if (removedMemberCount != shardMap.getLastMemberId() - shardMap.getMembersCount()) {
             removedMemberCount = shardMap.getLastMemberId() - shardMap.getMembersCount();

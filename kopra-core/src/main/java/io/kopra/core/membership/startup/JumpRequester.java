@@ -10,6 +10,8 @@ import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.NodeMessage;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,7 +21,7 @@ import java.util.stream.Stream;
  * Asks for a position jump in this node's shards while one is required. Only a map with this process's token answers
  * that: any other jump may itself be part of the lost history.
  *
- * <p>After a forced start it first asks for a map without {@code abandonedIds}, so that this node serves no group while
+ * <p>After a forced start it first asks for a map that gives up {@code abandonedIds}, so that this node serves no group while
  * they could return with another history.
  */
 public final class JumpRequester {
@@ -27,6 +29,7 @@ public final class JumpRequester {
     private final Messenger messenger;
     private final PeerRecords peerRecords;
     private final Set<Integer> abandonedIds;
+    private final Set<Integer> givenUpIds = new HashSet<>();
     private final Consumer<JumpRequest> ownController;
 
     /** Odd, and so never 0. */
@@ -63,9 +66,7 @@ public final class JumpRequester {
     public void advanceRequest() {
         int ownId = topology.getMemberId();
         Member member = topology.findMember(ownId);
-        List<Integer> skippedIds = abandonedIds.stream()
-                .filter(memberId -> topology.findMember(memberId) != null)
-                .toList();
+        List<Integer> skippedIds = member == null ? List.of() : updateSkippedIds(member);
         if (!skippedIds.isEmpty()) {
             topology.getPendingJumps().setJumpRequired(true);
             handleRequest(
@@ -86,6 +87,19 @@ public final class JumpRequester {
                             .setUndoneOffset(peerRecords.getUndoneOffset())
                             .build());
         }
+    }
+
+    /** Returns the skipped members that no map has given up yet. One of them may share a shard that moves here later. */
+    private List<Integer> updateSkippedIds(Member ownMember) {
+        List<Integer> skippedIds = new ArrayList<>();
+        for (int memberId : abandonedIds) {
+            if (givenUpIds.contains(memberId) || ShardRecords.isGivenUp(topology.getShardMap(), memberId, ownMember)) {
+                givenUpIds.add(memberId);
+            } else {
+                skippedIds.add(memberId);
+            }
+        }
+        return skippedIds;
     }
 
     /** Each member that may be the controller passes a request on once, since the requester's link to it may be down. */

@@ -5,6 +5,7 @@ import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
@@ -93,7 +94,8 @@ public final class RollbackGuard {
                 Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         if (loss != null) {
             // Once a forced node votes, a map decides which side is rebuilt. Otherwise both could be.
-            boolean isAbandoned = topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId());
+            boolean isAbandoned = (topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId()))
+                    || ShardRecords.isAbandoned(topology.getShardMap(), frame.getSenderMemberId());
             if (!isAbandoned && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
                 reportLoss(loss);
             }

@@ -266,11 +266,17 @@ public final class StartupCheck {
                                         .anyMatch(peer -> peer.getMemberId() == query.getMemberId()))
                                 .setRecord(Runs.findPeerRecord(nodeRecord, query.getMemberId())));
             } else if (handshake.hasProgressReport() && !isFinished) {
-                ProgressReport report = handshake.getProgressReport();
-                reportLossIfAny(Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress()));
-                addReport(frame, report);
-                passIfComplete();
+                handleReport(frame, handshake.getProgressReport());
             }
+        }
+    }
+
+    private void handleReport(Frame frame, ProgressReport report) {
+        String loss = Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress());
+        if (loss == null || !ShardRecords.isAbandoned(shardMap, frame.getSenderMemberId())) {
+            reportLossIfAny(loss);
+            addReport(frame, report);
+            passIfComplete();
         }
     }
 

@@ -17,6 +17,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeMessage;
@@ -237,7 +238,14 @@ class StartupScenarioTest {
                 .as("the latency of the first commit")
                 .isLessThanOrEqualTo(ROUND_TRIP_NANOS);
         script.runFor(5 * LEASE_NANOS);
-        assertThat(List.of(A, B, C, D, E)).map(this::getStatus).allMatch(status -> status.getShardMapVersion() == 2);
+        List<ShardMap> shardMaps = script.cluster.getMembership().listMaps();
+        assertThat(shardMaps).as("the first map, the jump and its confirmation").hasSize(3);
+        assertThat(shardMaps.getLast().getShardsList())
+                .isEqualTo(shardMaps.get(1).getShardsList());
+        assertThat(List.of(A, B, C, D, E))
+                .map(this::getStatus)
+                .allMatch(status ->
+                        status.getShardMapVersion() == shardMaps.getLast().getVersion());
     }
 
     /** Otherwise A would commit on its own vote, C's lost one, and one that B casts after it has answered C. */

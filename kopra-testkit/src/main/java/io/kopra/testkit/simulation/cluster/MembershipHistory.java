@@ -36,6 +36,10 @@ public final class MembershipHistory {
         }
     }
 
+    public List<ShardMap> listMaps() {
+        return List.copyOf(mapsByVersion.values());
+    }
+
     public ShardMap getLatestMap() {
         return requireNonNull(mapsByVersion.lastEntry()).getValue();
     }

@@ -1,0 +1,59 @@
+package io.kopra.core.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import org.junit.jupiter.api.Test;
+
+class ProvisionalMapsTest {
+    private static final long WALL_MILLIS = 1_800_000_000_000L;
+    private static final ShardMap BASE_MAP = createMap(5, 1);
+    private static final ShardMap JUMPED_MAP = ProvisionalMaps.markProvisional(BASE_MAP, createMap(6, 1), WALL_MILLIS);
+
+    @Test
+    void provisionalMapReplacesItsAncestors() {
+        assertThat(JUMPED_MAP.getShards(0).getEpoch()).isEqualTo(WALL_MILLIS);
+        assertThat(ProvisionalMaps.selectMap(BASE_MAP, JUMPED_MAP)).isEqualTo(JUMPED_MAP);
+        assertThat(ProvisionalMaps.selectMap(createMap(4, 2), JUMPED_MAP)).isEqualTo(JUMPED_MAP);
+    }
+
+    @Test
+    void latestConfirmedMapWinsInAnyOrder() {
+        ShardMap earlier = ProvisionalMaps.selectMap(createMap(4095, 2), JUMPED_MAP);
+        ShardMap later = ProvisionalMaps.selectMap(JUMPED_MAP, createMap(4096, 3));
+
+        ShardMap selected = ProvisionalMaps.selectMap(earlier, later);
+
+        assertThat(earlier.getVersion()).isGreaterThan(later.getVersion());
+        assertThat(selected).isEqualTo(ProvisionalMaps.selectMap(later, earlier));
+        assertThat(selected.getShards(0).getMemberIdsList()).containsExactly(3);
+        assertThat(selected.getShards(0).getEpoch())
+                .isEqualTo(selected.getVersion())
+                .isGreaterThan(earlier.getVersion());
+        assertThat(ProvisionalMaps.selectMap(later, selected)).isEqualTo(selected);
+    }
+
+    @Test
+    void confirmedMapReplacesTheLostBranch() {
+        ShardMap confirmed = ProvisionalMaps.markConfirmed(JUMPED_MAP);
+
+        assertThat(ProvisionalMaps.selectMap(createMap(7, 2), confirmed)).isEqualTo(confirmed);
+    }
+
+    @Test
+    void branchesDifferIfTheClockIsBehindTheVersion() {
+        long firstVersion = ProvisionalMaps.computeUnusedVersion(JUMPED_MAP, 1000);
+
+        assertThat(firstVersion)
+                .isGreaterThan(JUMPED_MAP.getVersion())
+                .isNotEqualTo(ProvisionalMaps.computeUnusedVersion(JUMPED_MAP, 2000));
+    }
+
+    private static ShardMap createMap(long version, int voterId) {
+        return ShardMap.newBuilder()
+                .setVersion(version)
+                .addShards(Shard.newBuilder().setEpoch(version).addMemberIds(voterId))
+                .build();
+    }
+}

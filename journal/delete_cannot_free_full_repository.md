@@ -35,7 +35,7 @@ repeated with a new id. A backup without `started/ID` is no base.
 
 - While the repository is full, packs stay until every unfinished backup is deleted, including old ones. `kept_packs_reason` names one.
 - A failed PUT of `started/ID` that took effect leaves an empty unfinished backup in the list.
-- If such a delete stops after it has removed the indexes, repeating it gives `NOT_FOUND`. The delete of any other backup frees the packs.
+- If such a delete stopped after it had removed the indexes, repeating it gave `NOT_FOUND`, which was [a bug](interrupted_delete_on_full_repository_not_repeatable.md).
 - A backup that has lost both `started/ID` and an index to outside damage counts as deleted.
 
 ## Tests

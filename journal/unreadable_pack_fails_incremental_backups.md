@@ -27,7 +27,7 @@ garbage list that a stopped delete has left, and that is also unreadable, fails 
 
 ## Cost
 
-A transient error cannot be told from a bad sector, so it costs a second copy of the affected groups. One in the manifest of a stopped backup makes `create`
+A transient error cannot be told from a bad sector, so it costs a second copy of the affected groups, unless [only `verify` or `restore` met it](transient_read_error_marks_pack_damaged.md). One in the manifest of a stopped backup makes `create`
 take a new cut.
 
 ## Tests

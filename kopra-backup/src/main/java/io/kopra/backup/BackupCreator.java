@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -212,7 +213,11 @@ public final class BackupCreator {
         ShardMap shardMap = control.fetchCurrentMap();
         Repository.Catalog catalog = repository.readCatalog();
         BackupManifest.Builder manifest = createManifest(shardMap, catalog).setShardsPerPartition(Integer.MAX_VALUE);
-        for (Iterator<BackupManifest> bases = streamManifests(catalog).iterator(); !isFull && bases.hasNext(); ) {
+        Set<String> baseIds = repository.listBaseIds(catalog);
+        Iterator<BackupManifest> bases = streamManifests(catalog)
+                .filter(base -> baseIds.contains(base.getBackupId()))
+                .iterator();
+        while (!isFull && bases.hasNext()) {
             BackupManifest base = bases.next();
             // If the map lacks the cut, every disk may have been rolled back, and log positions may occur again.
             if (!shardMap.getBackup().getRecentCutRunIdsList().contains(base.getRunId())

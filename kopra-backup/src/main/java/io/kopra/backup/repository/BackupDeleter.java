@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * BackupWriter} has the reason.
  *
  * <p>A full repository refuses the tombstone and the garbage list. The delete then removes the manifests instead, and
- * removes packs only while every backup is finished.
+ * removes packs only while every backup is finished. Until then, only the backup's id marker tells a repeat from an
+ * unknown id, which must remove nothing.
  */
 public record BackupDeleter(Repository repository) {
     private static final int MAX_CONCURRENT_DELETES = 32;
@@ -31,9 +32,13 @@ public record BackupDeleter(Repository repository) {
 
     /** Refuses to delete a finished backup while another may be running, which probably reuses its packs. */
     public Result deleteBackup(String backupId) {
+        // Before the catalog, because a backup's started manifest is older than its id marker.
+        Set<String> markedIds = repository.listIds(Repository.IDS);
         Repository.Catalog catalog = repository.readCatalog();
         if (!catalog.ids().contains(backupId)
+                && !markedIds.contains(backupId)
                 && !catalog.deletedIds().contains(backupId)
+                && !repository.hasObject(Repository.FINISHED, backupId)
                 && repository.listIndexNames().stream()
                         .noneMatch(name -> name.backupId().equals(backupId))) {
             throw repository.createNotFoundException(Repository.STARTED, backupId);
@@ -45,9 +50,7 @@ public record BackupDeleter(Repository repository) {
         try {
             repository.putMarker(Repository.DELETED + "/" + backupId);
         } catch (UncheckedIOException _) {
-            // In this order, because a command checks its started manifest after it has written the finished one.
-            repository.store().deleteObject(Repository.STARTED + "/" + backupId);
-            repository.store().deleteObject(Repository.FINISHED + "/" + backupId);
+            deleteWithoutTombstone(backupId, markedIds.contains(backupId));
         }
         removeDeletedBackups();
         if (repository.hasBackup(backupId)) {
@@ -63,11 +66,29 @@ public record BackupDeleter(Repository repository) {
             }
             return new Result(backupId, 0, exception.getMessage());
         }
+        repository.store().deleteObject(Repository.FINISHED + "/" + backupId);
+        deleteObjects(markedIds.stream()
+                .filter(markedId -> markedId.equals(backupId) || !catalog.ids().contains(markedId))
+                .map(markedId -> Repository.IDS + "/" + markedId));
         // The command of an unfinished backup may still write its manifest, at any later time.
         if (isFinished) {
             repository.store().deleteObject(Repository.DELETED + "/" + backupId);
         }
         return new Result(backupId, packCount, null);
+    }
+
+    private void deleteWithoutTombstone(String backupId, boolean hasIdMarker) {
+        // First, because a command checks its started manifest after it has written the finished one.
+        repository.store().deleteObject(Repository.STARTED + "/" + backupId);
+        if (!hasIdMarker) {
+            // Without its indexes, an intact finished manifest is ignored, so it can stay in place of the marker.
+            deleteObjects(repository.listIndexNames().stream()
+                    .filter(name -> name.backupId().equals(backupId))
+                    .map(IndexName::formatName));
+        }
+        if (hasIdMarker || repository.hasBackup(backupId)) {
+            repository.store().deleteObject(Repository.FINISHED + "/" + backupId);
+        }
     }
 
     /** A cluster runs one backup at a time, so only its latest one can be running. */

@@ -1,5 +1,6 @@
 package io.kopra.backup.repository;
 
+import com.google.common.collect.Sets;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BaseIndex;
 import io.kopra.api.proto.PackRecord;
@@ -37,8 +38,9 @@ public final class BackupWriter {
 
     private record PartitionKey(String backupId, int partition) {}
 
-    /** {@code usablePackSizes} omits the packs that are known to be damaged, or are being deleted. */
-    private record Inventory(Map<PartitionKey, List<IndexName>> indexNames, Map<Long, Long> usablePackSizes) {
+    /** {@code packSizes} omits the packs that are being deleted. {@code damagedPackIds} is thread-safe. */
+    private record Inventory(
+            Map<PartitionKey, List<IndexName>> indexNames, Map<Long, Long> packSizes, Set<Long> damagedPackIds) {
         List<IndexName> listIndexNames(String backupId, int partition) {
             return indexNames.getOrDefault(new PartitionKey(backupId, partition), List.of());
         }
@@ -50,7 +52,8 @@ public final class BackupWriter {
                     .flatMap(group -> group.getPackIdsList().stream())
                     .distinct()
                     .filter(packId -> !expectedSizes.containsKey(packId)
-                            || !Objects.equals(expectedSizes.get(packId), usablePackSizes.get(packId)))
+                            || damagedPackIds.contains(packId)
+                            || !Objects.equals(expectedSizes.get(packId), packSizes.get(packId)))
                     .toList();
         }
     }
@@ -70,6 +73,7 @@ public final class BackupWriter {
      * @param checkCutIsHeld throws if an index that is stored now may hold rows from after the cut
      */
     public BackupManifest writeBackup(PartitionCopier copier, Runnable checkCutIsHeld) {
+        putMissingIdMarkers();
         List<Partition> partitions = Partition.listPartitions(started);
         for (int attemptCount = 0; ; attemptCount++) {
             repository.checkBackupExists(started.getBackupId());
@@ -103,6 +107,13 @@ public final class BackupWriter {
         }
     }
 
+    /** Covers this backup before its first pack, and the backups of earlier releases. */
+    private void putMissingIdMarkers() {
+        Set<String> markedIds = repository.listIds(Repository.IDS);
+        Sets.difference(repository.readCatalog().ids(), markedIds)
+                .forEach(backupId -> repository.putMarker(Repository.IDS + "/" + backupId));
+    }
+
     private Inventory readInventory() {
         Map<PartitionKey, List<IndexName>> indexNames = repository.listIndexNames().stream()
                 .collect(Collectors.groupingBy(name -> new PartitionKey(name.backupId(), name.partition())));
@@ -114,8 +125,8 @@ public final class BackupWriter {
                 .toList();
         Map<Long, Long> packSizes = repository.listPackSizes();
         garbageIds.forEach(packSizes::remove);
-        repository.listNumbers(Repository.DAMAGED).forEach(packSizes::remove);
-        return new Inventory(indexNames, packSizes);
+        return new Inventory(
+                indexNames, packSizes, Sets.newConcurrentHashSet(repository.listNumbers(Repository.DAMAGED)));
     }
 
     /** Returns the totals and the id of an index whose packs are all usable. */
@@ -133,11 +144,8 @@ public final class BackupWriter {
 
     private List<BackupManifest> readBaseManifests() {
         Repository.Catalog catalog = repository.readCatalog();
-        // A backup without a started manifest may be the target of a delete that has no garbage list.
-        Set<String> startedIds = repository.listIds(Repository.STARTED);
         return started.getBaseBackupIdsList().stream()
-                .filter(startedIds::contains)
-                .filter(catalog.ids()::contains)
+                .filter(repository.listBaseIds(catalog)::contains)
                 .flatMap(baseId -> Stream.ofNullable(repository.findIntactManifest(catalog, baseId)))
                 .toList();
     }
@@ -153,6 +161,7 @@ public final class BackupWriter {
             Optional<PartitionIndex> found =
                     names.stream().flatMap(this::readIntactIndex).findFirst();
             if (found.isPresent()) {
+                clearReadErrors(inventory, found.get());
                 return found.map(index -> BaseIndex.newBuilder()
                         .setBackupId(index.getBackupId())
                         .setPartition(index.getPartition())
@@ -164,6 +173,14 @@ public final class BackupWriter {
             }
         }
         return Optional.empty();
+    }
+
+    private void clearReadErrors(Inventory inventory, PartitionIndex index) {
+        for (PackRecord pack : index.getPacksList()) {
+            if (inventory.damagedPackIds().contains(pack.getPackId()) && repository.clearReadError(pack)) {
+                inventory.damagedPackIds().remove(pack.getPackId());
+            }
+        }
     }
 
     private Stream<PartitionIndex> readIntactIndex(IndexName name) {

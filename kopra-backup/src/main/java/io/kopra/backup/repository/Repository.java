@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code started/BACKUP}: the manifest without totals, before the backup's other objects.
+ *   <li>{@code ids/BACKUP}: a marker that a delete removes last, so that it can be repeated without a tombstone.
  *   <li>{@code packs/XX/PACK}: chunks and chunk lists of any groups.
  *   <li>{@code indexes/BACKUP.INDEX.PARTITION}: where each group of a run of shards has its chunks.
  *   <li>{@code finished/BACKUP}: the manifest, which names its indexes.
@@ -52,6 +53,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     static final String STARTED = "started";
     static final String FINISHED = "finished";
     static final String DELETED = "deleted";
+    static final String IDS = "ids";
     static final String INDEXES = "indexes";
     static final String PACKS = "packs";
     static final String GARBAGE = "garbage";
@@ -59,6 +61,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
 
     private static final int MIN_FORMAT_VERSION = 2;
     private static final ByteString MARKER_CONTENT = ByteString.copyFromUtf8("\n");
+    private static final ByteString READ_ERROR_MARKER_CONTENT = ByteString.copyFromUtf8("unreadable\n");
 
     /** The ids of a repository's backups in ascending order, which is that of their starts. */
     public record Catalog(NavigableSet<String> ids, NavigableSet<String> finishedIds, Set<String> deletedIds) {}
@@ -74,6 +77,16 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         ids.removeAll(deletedIds);
         finishedIds.removeAll(deletedIds);
         return new Catalog(ids, finishedIds, deletedIds);
+    }
+
+    /**
+     * Returns the backups of {@code catalog} that can be a base. One without a started manifest may be the target of a
+     * delete that has no garbage list.
+     */
+    public Set<String> listBaseIds(Catalog catalog) {
+        Set<String> baseIds = listIds(STARTED);
+        baseIds.retainAll(catalog.ids());
+        return baseIds;
     }
 
     NavigableSet<String> listIds(String directoryName) {
@@ -101,15 +114,17 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     public boolean hasBackup(String backupId) {
         // In this order, because a delete removes the tombstone last.
         return !hasObject(DELETED, backupId)
-                && (hasObject(STARTED, backupId) || (hasObject(FINISHED, backupId) && !isOrphanManifest(backupId)));
+                && (hasObject(STARTED, backupId) || (hasObject(FINISHED, backupId) && !lacksNamedIndex(backupId)));
     }
 
     /** Returns whether the finished manifest arrived after a delete had removed the started one and an index. */
     private boolean isOrphanManifest(String backupId) {
         Boolean hasStartedManifest = BackupException.findReadable(() -> hasObject(STARTED, backupId));
-        if (hasStartedManifest == null || hasStartedManifest) {
-            return false;
-        }
+        return hasStartedManifest != null && !hasStartedManifest && lacksNamedIndex(backupId);
+    }
+
+    /** Returns false if the finished manifest is absent or damaged. */
+    private boolean lacksNamedIndex(String backupId) {
         BackupManifest manifest = BackupException.findIntact(() -> findManifest(FINISHED, backupId));
         return manifest != null
                 && Partition.listPartitions(manifest).stream()
@@ -220,7 +235,8 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         try {
             frames = store.readRange(name, firstOffset, length);
         } catch (UncheckedIOException exception) {
-            String message = describeObject(name) + " is unreadable: " + exception.getMessage() + recordDamage(packId);
+            String message = describeObject(name) + " is unreadable: " + exception.getMessage()
+                    + recordDamage(packId, READ_ERROR_MARKER_CONTENT);
             throw new UncheckedIOException(message, new IOException(message, exception));
         }
         if (frames == null) {
@@ -243,14 +259,14 @@ public record Repository(ObjectStore store) implements AutoCloseable {
 
     private BackupException reportDamage(long packId, String problem) {
         return BackupException.createDamageException(
-                describeObject(formatPackName(packId)), problem + recordDamage(packId));
+                describeObject(formatPackName(packId)), problem + recordDamage(packId, MARKER_CONTENT));
     }
 
     /** Marks the pack if the reader may write to the repository. Otherwise returns advice for the error message. */
-    private String recordDamage(long packId) {
+    private String recordDamage(long packId, ByteString markerContent) {
         try {
             if (!(store instanceof ZipStore)) {
-                markDamaged(packId);
+                markDamaged(packId, markerContent);
             }
             return "";
         } catch (UncheckedIOException exception) {
@@ -268,13 +284,31 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         boolean isIntact =
                 content.length == pack.getSizeBytes() && Frames.computeChecksum(content) == pack.getChecksum();
         if (!isIntact) {
-            markDamaged(pack.getPackId());
+            markDamaged(pack.getPackId(), MARKER_CONTENT);
         }
         return isIntact;
     }
 
-    private void markDamaged(long packId) {
-        putMarker(formatNumberedName(DAMAGED, packId));
+    /** Removes a marker that only records a read error, if the pack is now intact. Returns whether no marker remains. */
+    boolean clearReadError(PackRecord pack) {
+        String markerName = formatNumberedName(DAMAGED, pack.getPackId());
+        try {
+            byte[] marker = store.readObject(markerName);
+            if (marker == null) {
+                return true;
+            }
+            if (!ByteString.copyFrom(marker).equals(READ_ERROR_MARKER_CONTENT) || !checkPack(pack)) {
+                return false;
+            }
+            store.deleteObject(markerName);
+            return true;
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
+    private void markDamaged(long packId, ByteString markerContent) {
+        store.putObject(formatNumberedName(DAMAGED, packId), markerContent);
     }
 
     void putMarker(String name) {

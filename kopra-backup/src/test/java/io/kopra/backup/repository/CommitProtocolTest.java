@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -234,7 +235,6 @@ class CommitProtocolTest {
     }
 
     @Test
-    @KnownBug(name = "interrupted_delete_on_full_repository_not_repeatable", failure = "the unused packs")
     void repeatOfAnInterruptedDeleteFreesAFullRepository() {
         int initialPackCount = store.listNames("packs").size();
         Repository interrupted = new Repository(new MemoryStore(store.objects(), operation -> {
@@ -248,6 +248,95 @@ class CommitProtocolTest {
         runIgnoringRefusal(() -> deleteWithoutWrites(repository, OLDEST_ID));
 
         assertThat(store.listNames("packs")).as("the unused packs").hasSize(initialPackCount - PARTITION_COUNT);
+    }
+
+    /** The unfinished backup has a pack and no index, so only its started manifest is in the catalog. */
+    @ParameterizedTest
+    @CsvSource({
+        "CRASH, true, true",
+        "CRASH, true, false",
+        "CRASH, false, true",
+        "LOST_RESPONSE, true, true",
+        "LOST_RESPONSE, true, false",
+        "LOST_RESPONSE, false, true"
+    })
+    void repeatCompletesADeleteWithoutWritesAfterAFaultAtEachOperation(
+            Fault fault, boolean isFinished, boolean hasIdMarker) {
+        deleteBackup(repository, OLDEST_ID);
+        List<String> expectedNames = List.copyOf(store.objects().keySet());
+        BackupManifest started = createManifest(NEW_ID, BASE_ID);
+        if (isFinished) {
+            createBackup(repository, started);
+        } else {
+            Repository full = new Repository(new FailingStore(store, name -> name.startsWith("indexes/"), _ -> false));
+            assertThatThrownBy(() -> createBackup(full, started)).hasMessageContaining("no space");
+        }
+        if (!hasIdMarker) {
+            store.deleteObject("ids/" + NEW_ID);
+        }
+
+        injectAtEachOperation(fault, faulty -> deleteWithoutWrites(faulty, NEW_ID), () -> {
+            runIgnoringRefusal(() -> deleteWithoutWrites(repository, NEW_ID));
+            assertThat(store.objects()).containsOnlyKeys(expectedNames);
+        });
+    }
+
+    @Test
+    @KnownBug(name = "interrupted_delete_on_full_repository_not_repeatable", failure = "the unused packs")
+    void repeatFreesThePacksOfAnUnfinishedBackupWithoutAnIdMarker() {
+        List<String> expectedNames = store.listNames("packs");
+        BackupManifest started = createManifest(NEW_ID);
+        repository.startBackup(started);
+        copyPartition(repository, started, 0, null);
+        Repository failing = new Repository(new FailingStore(store, _ -> false, name -> name.startsWith("indexes/")));
+        assertThat(deleteWithoutWrites(failing, NEW_ID).keptPacksReason()).contains("bad sector");
+
+        runIgnoringRefusal(() -> deleteWithoutWrites(repository, NEW_ID));
+
+        assertThat(store.listNames("packs")).as("the unused packs").isEqualTo(expectedNames);
+    }
+
+    @Test
+    void createWritesTheIdMarkersOfBackupsOfEarlierReleases() {
+        repository.startBackup(createManifest(NEW_ID));
+        store.listNames("ids").forEach(store::deleteObject);
+
+        createBackup(repository, createManifest(LATER_ID));
+
+        assertThat(repository.listIds("ids")).containsExactly(OLDEST_ID, BASE_ID, NEW_ID, LATER_ID);
+    }
+
+    @Test
+    void deleteWithoutWritesRemovesADamagedBackupWithoutAnIdMarker() {
+        store.deleteObject("ids/" + OLDEST_ID);
+        store.putObject("finished/" + OLDEST_ID, ByteString.copyFromUtf8("damaged"));
+
+        assertThat(deleteWithoutWrites(repository, OLDEST_ID).deletedPackCount())
+                .isEqualTo(PARTITION_COUNT);
+
+        checkBackups();
+    }
+
+    @Test
+    void repeatFreesThePacksThatADeleteWithoutWritesHasKept() {
+        Repository failing = new Repository(new FailingStore(store, _ -> false, name -> name.startsWith("indexes/")));
+        assertThat(deleteWithoutWrites(failing, OLDEST_ID).keptPacksReason()).contains("bad sector");
+
+        assertThat(deleteWithoutWrites(repository, OLDEST_ID).deletedPackCount())
+                .isEqualTo(PARTITION_COUNT);
+
+        checkBackups();
+    }
+
+    @Test
+    void deleteOfAnUnknownIdKeepsThePacksOfAnIncompleteCopy() {
+        List.of("started", "finished", "indexes")
+                .forEach(directoryName -> store.listNames(directoryName).forEach(store::deleteObject));
+        MemoryStore before = store.copyStore();
+
+        assertThatThrownBy(() -> deleteWithoutWrites(repository, NEW_ID)).hasMessageContaining("has no started backup");
+
+        assertThat(store.objects()).isEqualTo(before.objects());
     }
 
     @ParameterizedTest
@@ -322,9 +411,28 @@ class CommitProtocolTest {
         assertThatThrownBy(() -> new StoredGroup(failing, index.getGroups(0)).readBatch(0))
                 .hasMessageContaining(packName);
 
-        createBackup(repository, createManifest(NEW_ID, BASE_ID));
+        createBackup(failing, createManifest(NEW_ID, BASE_ID));
 
         assertThat(findPackName(repository.openBackup(NEW_ID).readIndex(0))).isNotEqualTo(packName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void packIsReusedAfterATransientReadErrorOnlyIfItIsIntact(boolean isIntact) {
+        PartitionIndex index = repository.openBackup(BASE_ID).readIndex(0);
+        String packName = findPackName(index);
+        Repository failing = new Repository(new FailingStore(store, _ -> false, packName::equals));
+        assertThatThrownBy(() -> new StoredGroup(failing, index.getGroups(0)).readBatch(0))
+                .hasMessageContaining(packName);
+        if (!isIntact) {
+            store.objects().computeIfPresent(packName, (_, content) -> ByteString.copyFrom(new byte[content.size()]));
+        }
+
+        createBackup(repository, createManifest(NEW_ID, BASE_ID));
+
+        assertThat(findPackName(repository.openBackup(NEW_ID).readIndex(0)).equals(packName))
+                .isEqualTo(isIntact);
+        assertThat(store.listNames("damaged")).hasSize(isIntact ? 0 : 1);
     }
 
     private BackupDeleter.Result deleteWithoutWrites(Repository target, String backupId) {

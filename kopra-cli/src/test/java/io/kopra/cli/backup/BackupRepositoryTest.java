@@ -133,6 +133,20 @@ class BackupRepositoryTest {
         assertThat(listFiles(root)).isEmpty();
     }
 
+    /** In a full repository, the removal of the started manifest is the first step of a delete. */
+    @Test
+    void backupAfterAnInterruptedDeleteOfTheLatestOneIsIncremental() throws IOException {
+        cluster.runBackupCommand(0, "create", repository);
+        JsonObject latest = cluster.runBackupCommand(0, "create", repository);
+        Files.delete(root.resolve("started").resolve(latest.get("backup_id").getAsString()));
+
+        JsonObject next = cluster.runBackupCommand(0, "create", repository);
+
+        assertThat(next.get("written_bytes").getAsLong()).isZero();
+        cluster.runOffline(0, "delete", repository, formatIdOption(latest));
+        cluster.runOffline(0, "verify", repository);
+    }
+
     @Test
     void changedGroupSharesItsUnchangedChunksWithADeletedBase() {
         Random random = new Random(1);

@@ -8,8 +8,8 @@ The node treated its removal like a damaged disk, and set its data aside. One ma
 
 ## Fix
 
-`Runs.isDataRedundant` decides, at a running or a starting node, whether the removed member's data is still needed. If not, the node deletes `data/` and
-`set-aside/`. It renames `data/` first, so a crash leaves no partial store, and the next start finishes the deletion.
+`Runs.isDataRedundant` decides, at a running or a starting node, whether the removed member's data is still needed. If not, the node deletes `data/`, but
+[not an earlier `set-aside/`](removal_deletes_earlier_set_aside.md). It renames `data/` first, so a crash leaves no partial store, and the next start finishes the deletion.
 
 The data is still set aside in three cases, in which it may be the only copy of a commit:
 

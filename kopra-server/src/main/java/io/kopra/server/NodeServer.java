@@ -164,7 +164,8 @@ public final class NodeServer implements AutoCloseable {
     private void setDataAside(DataDamageException damage) throws IOException {
         if (damage instanceof MemberRemovedException) {
             resources.getDataDirectory().deleteData();
-            LOGGER.info("Deleted the data and continuing as an empty node: " + damage.getMessage());
+            LOGGER.info("Deleted the data, except for any earlier set-aside/, and continuing as an empty node: "
+                    + damage.getMessage());
             return;
         }
         LOGGER.severe("Setting the data aside and continuing as an empty node: " + damage.getMessage());

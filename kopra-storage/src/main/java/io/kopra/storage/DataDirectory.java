@@ -187,11 +187,13 @@ public final class DataDirectory implements Closeable {
         finishSettingAside();
     }
 
-    /** Like {@link #setDataAside}, but deletes the data, and any that was set aside. The next start finishes a partial deletion. */
+    /**
+     * Like {@link #setDataAside}, but deletes the data. The next start finishes a partial deletion. Data that was set aside
+     * earlier stays, because it may be the only copy of a commit.
+     */
     public synchronized void deleteData() throws IOException {
         checkNames();
         closeSubdirectories();
-        DurableFiles.deleteTree(getOpenPath().resolve(SET_ASIDE_DIRECTORY));
         Path deletedPath = getOpenPath().resolve(DELETED_DIRECTORY);
         Files.move(getOpenPath().resolve(DATA_DIRECTORY), deletedPath, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.syncDirectory(getOpenPath());

@@ -77,18 +77,20 @@ class DataDirectoryTest {
     }
 
     @Test
-    void deletesAllDataAndCompletesAnInterruptedDeletion() throws IOException {
+    void deletesOnlyTheDataInUseAndCompletesAnInterruptedDeletion() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {
             directory.setDataAside("earlier reason");
             Files.createFile(directory.createWalDirectory().resolve("segment"));
             directory.deleteData();
         }
-        assertThat(DurableFiles.listNames(path)).containsExactlyInAnyOrder("FORMAT", "LOCK");
+        assertThat(DurableFiles.listNames(path)).containsExactlyInAnyOrder("FORMAT", "LOCK", "set-aside");
+
+        assertThat(path.resolve("set-aside/REASON")).hasContent("earlier reason");
 
         Files.createDirectories(path.resolve("deleted/wal"));
         DataDirectory.open(path).close();
 
-        assertThat(DurableFiles.listNames(path)).containsExactlyInAnyOrder("FORMAT", "LOCK");
+        assertThat(DurableFiles.listNames(path)).containsExactlyInAnyOrder("FORMAT", "LOCK", "set-aside");
     }
 
     @Test

@@ -20,7 +20,7 @@ The hard part is a disk that returns to an earlier state. These three cases were
 |---|---|
 | The joining member returns to a state before its copy. It does not resync that shard, and no peer fences its earlier votes | It votes only in its own attempts, which end with its process. The sources' listings carry their fallback state, and a copy needs a majority of those |
 | It returns to a state after its copy | It resyncs, which already fetched the fallback state |
-| A source forgets its vote. With three sites, only the joining member has the other one | The start-up check already waited for joining members. Now the resync also takes their fallback state |
+| A source forgets its vote. With three sites, only the joining member has the other one | The start-up check already waited for joining members. Now [their answers](resync_waits_for_starting_joiner.md) carry their fallback state |
 
 | Option | Why not |
 |---|---|
@@ -32,7 +32,7 @@ The hard part is a disk that returns to an earlier state. These three cases were
 In seed 22018576 one map both released a member's last shard and removed the member. The member then deleted its data, which the survivors needed if no other node had saved that map. Now a later map removes it.
 A majority has saved the first by the time it votes for the second, and until then the member itself keeps the first and passes it on.
 
-**Cost.** A decommission or replacement takes one more map. A resync of the system shard with no verified majority waits for a rebuilt member's summary. Stored formats are unchanged.
+**Cost.** A decommission or replacement takes one more map. Stored formats are unchanged.
 
 **Not covered.** If a site's former voter and enough other sources are lost during a move, the joining member does not take its place; that is the loss of a majority of the sites' disks.
 

@@ -10,7 +10,7 @@ depending on which site was up, and after a restart `status` named no problem.
 ## A forced start gives up one side
 
 A forced node with no proof serves only the system group until a map has removed one side (`JumpRequester`, `MapPlanner.chooseAbandonedMembers`). If the skipped members stay silent for a lease duration,
-they are replaced as in `recover`; each sets its data aside when it returns, and is rebuilt. If one answers the controller, the forced node is replaced instead, and nothing is lost. The map decides, so both sides cannot give up at once.
+they are replaced as in `recover`, or at first [only in its shards](forced_node_never_serves.md); each sets its data aside when it returns, and is rebuilt. If one answers the controller, the forced node is replaced instead, and nothing is lost. The map decides, so both sides cannot give up at once.
 That is also why the forced node ignores a skipped member's report of a loss. It starts its disk proof only afterwards, so a restart in between needs the command again.
 
 | Option | Why not |

@@ -21,6 +21,8 @@ Published maps also carry the run id now.
 **Cost.** The first connection from each new process waits for one connection in the other direction, about three round trips. A node must be able to reach every node that calls it; it already answered only on its own connections,
 except on the live lane. If two running nodes have each seen past the other's disk, neither believes the other, and both stay unlinked until one is restarted.
 
+**Other places.** The second layer also covers the report's higher shard map. A running node adopts a map from a frame only in `RunningNode.receiveFrame`, after that check.
+
 **Not covered.** A starting node believes the process at its peer's address, whichever cluster copy that belongs to.
 
 **Tests.** `PeerNetworkTest.refusesACopyOfAPeerWhetherOrNotTheOriginalRuns` and `UnadmittedSenderScenarioTest`.

@@ -18,7 +18,7 @@ Two more changes were needed in `MemberMonitor`:
 - A request was remembered until the member answered a probe. With the new wait, the request of a process that had long been restarted on its volume would have been granted when the
   other voter returned. It now expires after one lease duration, unless it is repeated.
 
-**Other places.** `moveShards` and the operator's commands already check for a running majority, and a moved shard's former voter keeps its data until the copy ends.
+**Other places.** The rule does not depend on how long the other voter has been down, so it covers the whole replacement delay. `moveShards` and the operator's commands already check for a running majority, and a moved shard's former voter keeps its data until the copy ends.
 
 **Cost.** An admission takes one more round trip. A node that starts without its volume while all its peers run is still rebuilt.
 

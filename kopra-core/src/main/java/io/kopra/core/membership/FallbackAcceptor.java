@@ -7,8 +7,8 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.environment.Table;
 import io.kopra.core.membership.copy.MembershipSender;
+import io.kopra.core.membership.startup.FallbackStates;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
@@ -54,11 +54,7 @@ final class FallbackAcceptor {
         this.replicas = replicas;
         this.sender = sender;
         this.store = store;
-        try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
-            ByteString stored = snapshot.getValue(Table.METADATA, StoreKeys.MAP_FALLBACK);
-            state = StoredMessages.parseMessage(
-                    FallbackState.parser(), Objects.requireNonNullElse(stored, ByteString.EMPTY));
-        }
+        state = FallbackStates.loadState(runtime, topology.getShardMap());
         stopVotingIfPromised();
     }
 
@@ -100,7 +96,7 @@ final class FallbackAcceptor {
         }
     }
 
-    /** Raises this node's promise and accepted map to those of {@code other}, which a resync or a copy has fetched. */
+    /** Raises this node's promise and accepted map to those of {@code other}, which another member has reported. */
     void mergeState(FallbackState other) {
         if (!isAcceptorIn(other.getEpoch())) {
             return;

@@ -22,6 +22,7 @@ import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.EpochRequest;
+import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.IndirectProbe;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.MapNotice;
@@ -29,6 +30,7 @@ import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.proto.ResyncSummary;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.LocalVoter;
@@ -37,6 +39,7 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -125,8 +128,13 @@ public final class Membership {
         cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);
     }
 
-    /** Starts to resync from the baseline in {@code nodeRecord}. The node must not vote until that is finished. */
-    public Resync startResync(NodeRecord nodeRecord, IntPredicate isExempt) {
+    /**
+     * Starts to resync from the baseline in {@code nodeRecord}. The node must not vote until that is finished.
+     *
+     * @param reports the answers to the start-up check
+     */
+    public Resync startResync(NodeRecord nodeRecord, Collection<ProgressReport> reports, IntPredicate isExempt) {
+        reports.forEach(report -> fallbackAcceptor.mergeState(report.getFallbackState()));
         Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt);
         resync = started;
         return started;
@@ -136,6 +144,10 @@ public final class Membership {
     public void startVoting() {
         resync = null;
         copier.reviewJoins();
+    }
+
+    public FallbackState getFallbackState() {
+        return fallbackAcceptor.getState();
     }
 
     public Map<Integer, Long> getCopiedJoinEpochs() {

@@ -143,7 +143,8 @@ final class RunningNode implements Membership.Host {
                 nodeRecord,
                 peerRecords,
                 check.getAbandonedIds(),
-                membership::handleRestart);
+                membership::handleRestart,
+                membership::getFallbackState);
         jumpRequester = new JumpRequester(
                 topology, messenger, peerRecords, runId, check.getAbandonedIds(), membership::handleJumpRequest);
         topology.getPendingJumps().setJumpRequired(check.requiresJump() || nodeRecord.getUndoneOffset() > 0);
@@ -157,7 +158,8 @@ final class RunningNode implements Membership.Host {
             // This node votes before it has a new proof. The disk that the old one attests lacks those votes.
             runtime.environment().diskProof().eraseProof();
             topology.setDiskVerified(false);
-            resync = membership.startResync(nodeRecord, check::isExempt);
+            resync = membership.startResync(
+                    nodeRecord, check.getConfirmedReports().values(), check::isExempt);
             runtime.timers().scheduleAfter(0, this::runTick);
         } else if (check.requiresJump()) {
             runtime.environment().diskProof().eraseProof();

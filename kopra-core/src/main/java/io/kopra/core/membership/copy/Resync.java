@@ -102,7 +102,7 @@ public final class Resync {
                 finishShard(shard);
             } else if (unsummarizedShards.get(shard)
                     && (ShardRecords.countSources(record, this::hasVerifiedSummary) >= ShardRecords.getMajority(record)
-                            || streamSummarySenderIds(shard).noneMatch(this::lacksSummary))) {
+                            || streamSourceIds(shard).noneMatch(this::lacksSummary))) {
                 unsummarizedShards.clear(shard);
                 recordVerifiedSources(record, ShardRecords.countSources(record, this::hasVerifiedSummary));
                 if (needsListing(shard)) {
@@ -143,18 +143,7 @@ public final class Resync {
 
     /** Returns the other members that hold their site's votes in the shard, without the exempt ones that are silent. */
     IntStream streamSourceIds(int shard) {
-        return selectAwaitedIds(ShardRecords.streamSourceIds(getRecord(shard)));
-    }
-
-    /** A joining member may hold the only other vote for a map that this node has accepted in a fallback. */
-    private IntStream streamSummarySenderIds(int shard) {
-        return shard == ShardRecords.computeSystemShard(topology.getShardMap())
-                ? selectAwaitedIds(ShardRecords.streamFallbackAcceptorIds(getRecord(shard)))
-                : streamSourceIds(shard);
-    }
-
-    private IntStream selectAwaitedIds(IntStream memberIds) {
-        return memberIds
+        return ShardRecords.streamSourceIds(getRecord(shard))
                 .filter(memberId -> memberId != topology.getMemberId())
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
     }
@@ -199,7 +188,7 @@ public final class Resync {
 
     private List<Integer> listSourceIds(BitSet shards) {
         return shards.stream()
-                .flatMap(this::streamSummarySenderIds)
+                .flatMap(this::streamSourceIds)
                 .distinct()
                 .sorted()
                 .boxed()

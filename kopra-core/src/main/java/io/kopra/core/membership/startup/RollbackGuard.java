@@ -6,6 +6,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /**
  * A running node's part in its peers' start-up checks. From the moment that it reports a restarting peer's progress, it
@@ -40,6 +42,7 @@ public final class RollbackGuard {
     private final DirectSender sender;
     private final Set<Integer> abandonedIds;
     private final IntConsumer onRestart;
+    private final Supplier<FallbackState> fallbackState;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
 
     /** {@code onRestart} gets the id of a starting member before this node first answers it. */
@@ -51,7 +54,8 @@ public final class RollbackGuard {
             NodeRecord nodeRecord,
             PeerRecords peerRecords,
             Set<Integer> abandonedIds,
-            IntConsumer onRestart) {
+            IntConsumer onRestart,
+            Supplier<FallbackState> fallbackState) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;
@@ -60,6 +64,7 @@ public final class RollbackGuard {
         this.peerRecords = peerRecords;
         this.abandonedIds = abandonedIds;
         this.onRestart = onRestart;
+        this.fallbackState = fallbackState;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
     }
 
@@ -86,7 +91,10 @@ public final class RollbackGuard {
             challengesByMemberId.put(memberId, new Challenge(query.getRunId(), Runs.drawToken(runtime)));
             onRestart.accept(memberId);
         }
-        sender.sendReport(frame, topology.getShardMap(), createReport(memberId).setQuery(query));
+        sender.sendReport(
+                frame,
+                topology.getShardMap(),
+                createReport(memberId).setQuery(query).setFallbackState(fallbackState.get()));
     }
 
     private void handleReport(Frame frame, ProgressReport report) {

@@ -10,6 +10,7 @@ import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.EpochRequest;
+import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
@@ -56,6 +57,7 @@ public final class StartupCheck {
     private final long runId;
     private final long startNanos;
     private final PeerReports reports;
+    private final FallbackState fallbackState;
 
     /** The members without which this node was forced to start. They may hold a history that it does not. */
     private final Set<Integer> abandonedIds = new TreeSet<>();
@@ -105,6 +107,7 @@ public final class StartupCheck {
         hasUnrecoverableLoss = shardMap.getSitesCount() == 1 && proofResult == Runs.ProofResult.BEHIND;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
         reports = new PeerReports(nodeRecord);
+        fallbackState = FallbackStates.loadState(runtime, shardMap);
         runId = Runs.drawToken(runtime);
         startNanos = runtime.getNowNanos();
         adoptShardMap(shardMap);
@@ -261,6 +264,7 @@ public final class StartupCheck {
                         shardMap,
                         ProgressReport.newBuilder()
                                 .setQuery(query)
+                                .setFallbackState(fallbackState)
                                 .setHasNeverRun(nodeRecord.getIncarnation() == 0)
                                 .setAwaitsAnswer(listSilentPeers().stream()
                                         .anyMatch(peer -> peer.getMemberId() == query.getMemberId()))

@@ -67,6 +67,7 @@ public final class Messenger {
     private final Supplier<Frame.Builder> headerFactory;
     private final LongSupplier syncedSequence;
     private final IntFunction<PeerRecordOrBuilder> peerProgress;
+    private final Map<Integer, Long> pacedSequencesByMemberId = new HashMap<>();
     private final Map<Lane, Map<Integer, Channel>> channels = new EnumMap<>(Lane.class);
     private final List<Channel> queuedChannels = new ArrayList<>();
     private final Map<String, Long> nextExchangeNanosByAddress = new HashMap<>();
@@ -247,6 +248,8 @@ public final class Messenger {
         frame.setReceiverMemberId(channel.memberId)
                 .setReceiverRunId(progress.getRunId())
                 .setReceiverSyncedSequence(progress.getSyncedSequence())
+                .setReceiverPacedSequence(progress.getPacedSequence())
+                .setPacedSequence(getPacedSequence(channel.memberId))
                 .setReplicaMessages(replicaMessages)
                 .setBatchNotices(batchNotices)
                 .setIsBulk(channel.lane == Lane.BULK)
@@ -256,6 +259,16 @@ public final class Messenger {
             frame.setRoute(Route.TO_RELAY).setRelayLane(channel.lane.name());
         }
         transmitFrame(relay == null ? receiver : relay.getMember(), channel.lane, frame);
+    }
+
+    /** See {@link Frame#getPacedSequence}. */
+    public long getPacedSequence(int memberId) {
+        return pacedSequencesByMemberId.getOrDefault(memberId, 0L);
+    }
+
+    /** Called when the member has returned {@link #getPacedSequence}. */
+    public void advancePacedSequence(int memberId) {
+        pacedSequencesByMemberId.merge(memberId, syncedSequence.getAsLong(), Math::max);
     }
 
     /** Returns the nearest peer with a direct link to both ends, if the direct link to a peer is down. */

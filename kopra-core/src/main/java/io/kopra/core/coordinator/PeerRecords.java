@@ -87,8 +87,10 @@ public final class PeerRecords {
             startRecord(record, frame);
         } else if (record.getRunId() != frame.getSenderRunId()) {
             return false;
-        } else if (frame.getSyncedSequence() > record.getSyncedSequence()) {
-            record.setSyncedSequence(frame.getSyncedSequence());
+        } else if (frame.getSyncedSequence() > record.getSyncedSequence()
+                || frame.getPacedSequence() > record.getPacedSequence()) {
+            record.setSyncedSequence(Math.max(record.getSyncedSequence(), frame.getSyncedSequence()))
+                    .setPacedSequence(Math.max(record.getPacedSequence(), frame.getPacedSequence()));
             isChanged = true;
         }
         return true;
@@ -108,7 +110,8 @@ public final class PeerRecords {
     private void startRecord(PeerRecord.Builder record, Frame frame) {
         record.setIncarnation(frame.getSenderIncarnation())
                 .setRunId(frame.getSenderRunId())
-                .setSyncedSequence(frame.getSyncedSequence());
+                .setSyncedSequence(frame.getSyncedSequence())
+                .setPacedSequence(frame.getPacedSequence());
         isChanged = true;
         saveChanges();
     }

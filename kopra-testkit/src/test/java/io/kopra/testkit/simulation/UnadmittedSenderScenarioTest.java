@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which B gets reports and maps from a process that it has not admitted. */
@@ -89,6 +90,38 @@ class UnadmittedSenderScenarioTest {
         assertThat(script.sentMessages).noneMatch(sent -> sent.senderSite() == B && sent.isAccepted());
         script.awaitSettledMembers();
         assertThat(getStatus().getMemberId()).isEqualTo(6);
+    }
+
+    /** A gets the progress of one lost batch. B then syncs more batches than that without A, and A may restart. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, true"})
+    void snapshotIsDetectedAfterTheProcessHasPassedTheLostSequence(boolean hasLostBatch, boolean restartsPeer) {
+        script.getMachine(B).getData().allowLossReport();
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.isolateSites(A);
+        script.runFor(LEASE_NANOS / 10);
+        long lostSequence = script.getHardware(B).proof.getSyncedSequence() + 1;
+        if (hasLostBatch) {
+            Frame frame = createFrameOfCopy(script.getHardware(B).proof.getRunId())
+                    .setSenderMemberId(2)
+                    .setSenderAddress("b1:1")
+                    .setReceiverMemberId(1)
+                    .setSyncedSequence(lostSequence)
+                    .setPacedSequence(lostSequence)
+                    .build();
+            script.getMachine(A).runOnNode(node -> node.receiveFrame(frame));
+        }
+        script.commitWrites(B, List.of(ScriptedCluster.GROUP_ID), 5);
+        assertThat(script.getHardware(B).proof.getSyncedSequence()).isGreaterThan(lostSequence);
+        if (restartsPeer) {
+            script.getMachine(A).killProcess().run();
+        }
+
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        script.awaitSettledMembers();
+        assertThat(getStatus().getMemberId()).isEqualTo(hasLostBatch ? 6 : 2);
     }
 
     private Frame.Builder createFrameOfCopy(long runId) {

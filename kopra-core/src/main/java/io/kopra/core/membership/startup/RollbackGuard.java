@@ -167,12 +167,18 @@ public final class RollbackGuard {
     /** Records the progress of a peer, and returns whether its frame counts. If not, asks it for a confirmation. */
     public boolean admitFrame(Frame frame) {
         int memberId = frame.getSenderMemberId();
-        if (frame.getReceiverRunId() == getRunId() && frame.getReceiverSyncedSequence() > batches.getSyncedSequence()) {
-            // Only a snapshot that includes this process's memory takes one incarnation back.
-            reportLoss("The node at %s has seen this process sync WAL batch %d, but it has synced only batch %d"
-                    .formatted(
-                            frame.getSenderAddress(), frame.getReceiverSyncedSequence(), batches.getSyncedSequence()));
-            return false;
+        if (frame.getReceiverRunId() == getRunId()) {
+            long pacedSequence = messenger.getPacedSequence(memberId);
+            if (frame.getReceiverSyncedSequence() > batches.getSyncedSequence()
+                    || frame.getReceiverPacedSequence() > pacedSequence) {
+                // Only a snapshot that includes this process's memory takes one incarnation back.
+                reportLoss("The node at %s has seen this process sync WAL batch %d, in a history that it has lost"
+                        .formatted(frame.getSenderAddress(), frame.getReceiverSyncedSequence()));
+                return false;
+            }
+            if (frame.getReceiverPacedSequence() == pacedSequence) {
+                messenger.advancePacedSequence(memberId);
+            }
         }
         if (!challengesByMemberId.containsKey(memberId) && peerRecords.tryNoteProgress(frame)) {
             return true;

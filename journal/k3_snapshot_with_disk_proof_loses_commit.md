@@ -37,10 +37,41 @@ More generally, any two quorums that share one voter fail this way. The argument
 
 Going through the first row showed that the case was much wider than reported. A process that a snapshot takes back keeps its run id, and peers ignore a sequence that decreases, since lanes reorder frames. So it
 was never detected, **even with all peers up**. Each frame now carries the highest sequence that its sender has seen of the receiver, at a cost of about five bytes. A process that has not got that far sets its
-data aside before it handles the frame. Every quorum needs a frame from each of its members, so the node cannot be in one with a peer that saw the lost votes, unless it has first written as many batches without that peer.
+data aside before it handles the frame. Every quorum needs a frame from each of its members, so the node cannot be in one with a peer that saw the lost votes.
 `UnadmittedSenderScenarioTest` shows the rule with an edited sequence; no real process was restored from a memory snapshot.
 
-What remains needs a snapshot, and the absence of every peer that saw the lost votes. When one returns, the node is rebuilt, and `set-aside/REASON` says that commits may be lost. The scrubber then compares all
+## A second reader's verdict: the argument holds, but the detection had a hole
+
+Another model, which had not written the argument, tried to refute it. A refutation needs something that differs between the two runs and reaches b or c before they serve.
+
+| Attempt | Result |
+|---|---|
+| a tells b of the commit, or waits for b while it is up | b is down throughout, and the commit must not wait for it. If b is up, c's next heartbeat tells it anyway |
+| Nodes that are no voters of the shard, such as c's neighbor, record c's progress | A site may have one node. With more, they may be down with b, and to wait for them makes them voters |
+| c notices that all its connections have ended, and then asks every peer | They end in the second run too, where c was cut off or paused |
+| c makes each vote depend on fresh randomness or on its clock | Only a has seen the result |
+| c writes its proof to storage outside the machine | That works, but it is a fourth voter, or one more service whose failure stops c |
+
+So no rule within the cluster prevents the loss, and only an input from the hypervisor could. None was tested.
+
+The claim that the node is rebuilt when the peer returns was false for a running process. The check compared two counters, and c's goes on growing while c serves with b. After as many batches as it had lost, a saw nothing wrong:
+c was never rebuilt, no comparison followed, and a's cursors skipped c's reused sequences. That is the usual case, since the loss needs c to serve without a.
+
+Each frame now also has a **paced sequence** for its receiver: the synced sequence at the time when that receiver last returned the previous value. It stands still while the receiver is silent. So the value that a returns
+stays above c's, however much c writes. a stores it with its record of c, so a's restart does not lose it. It needs one frame in each direction after a lost vote; until then only the counters apply.
+
+| Option | Why not |
+|---|---|
+| A random tag for each batch, which the peer returns | c must remember every tag that a silent peer may hold, with no bound |
+| A counter of round trips | It grows in an idle cluster, so snapshots of all machines at slightly different times would set a majority aside with no vote lost |
+
+**Cost.** About ten more bytes a frame. **Test:** `UnadmittedSenderScenarioTest.snapshotIsDetectedAfterTheProcessHasPassedTheLostSequence`, with an edited frame; it fails without the rule.
+
+**Not done.** Positions do not jump when such a fork is found, so a position from the discarded history may still be accepted as a base.
+
+## What remains
+
+It needs a snapshot, and the absence of every peer that saw the lost votes. When one returns, the node is rebuilt, and `set-aside/REASON` says that commits may be lost. The scrubber then compares all
 groups and ends each fork ([k9](k9_diverged_replicas_never_repaired.md)).
 
 **Test of the open case:** `ForkScenarioTest.commitSurvivesASnapshotThatIncludesTheDiskProof`, which is expected to fail.

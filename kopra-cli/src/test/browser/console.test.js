@@ -278,8 +278,14 @@ describe("console", () => {
     await waitForText("#summary > div", /^Queue lag(unknown|≥ [1-9])/);
     await waitForText("#summary > div", /^Catch-up(unknown|≥ [1-9])/);
     await saveScreenshot("own-site-cut");
+    /** @type {{cluster: Record<string, unknown> & {nodes: Record<string, unknown>[]}}} */
+    const { cluster } = await (await fetch(`${consoleUrl}api/state`)).json();
+    assert.deepEqual(
+      cluster.nodes.filter((node) => node.is_live).map((node) => [node.name, node.oldest_message_age_ms, node.lagging_group_count]),
+      [["a1", cluster.oldest_message_age_ms, cluster.lagging_group_count]]);
     for (const { ageMs, laggingCount, unreadCount, queueText, catchUpText } of [
       { ageMs: 143_799, laggingCount: 3, unreadCount: 1, queueText: "≥ 2.4 min", catchUpText: "≥ 2replicas" },
+      { ageMs: 143_799, laggingCount: 3, unreadCount: 0, queueText: "≥ 2.4 min", catchUpText: "≥ 3replicas" },
       { ageMs: 0, laggingCount: 0, unreadCount: 0, queueText: "unknown", catchUpText: "unknown" },
     ]) {
       await page.route("**/api/state", async (route) => {

@@ -46,6 +46,9 @@ final class BatchStream extends FramedStream {
 
         void handleShardMap(ShardMap shardMap);
 
+        /** The response to a copy that already counted as lost has a pin, which no caller will use. */
+        void handleUnusedPin(String groupId, long pinId);
+
         /** The operation's retry state has recorded how the copy ended, and returned {@code step}. */
         void handleCopyEnd(Operation operation, RetryState.Step step);
 
@@ -64,6 +67,10 @@ final class BatchStream extends FramedStream {
     private final Listener listener;
     private final Queue<Operation> unsentOperations = new ArrayDeque<>();
     private final Map<Long, Operation> sentOperations = new HashMap<>();
+
+    /** The groups of the lost copies that create a pin, until the node answers them. */
+    private final Map<Long, String> pinGroupIdsByLostRequestId = new HashMap<>();
+
     private long lastRequestId;
     private int sentWatchCount;
     private long earliestResponseDueNanos = System.nanoTime();
@@ -227,6 +234,10 @@ final class BatchStream extends FramedStream {
         listener.handleBatch(this, batch);
         for (Response response : batch.getResponsesList()) {
             endCopy(response.getRequestId(), retryState -> retryState.handleResponse(response));
+            String groupId = pinGroupIdsByLostRequestId.remove(response.getRequestId());
+            if (groupId != null && response.getPinId() != 0) {
+                listener.handleUnusedPin(groupId, response.getPinId());
+            }
         }
         if (isHoldingRequests) {
             isHoldingRequests = false;
@@ -278,6 +289,10 @@ final class BatchStream extends FramedStream {
 
     private void loseOperations(List<Long> requestIds, String cause) {
         for (long requestId : requestIds) {
+            Operation operation = sentOperations.get(requestId);
+            if (operation != null && operation.getRequest().getRead().getCreatesPin()) {
+                pinGroupIdsByLostRequestId.put(requestId, operation.getRequest().getGroupId());
+            }
             endCopy(requestId, retryState -> retryState.handleLostResponse(describeFailure(cause)));
         }
     }

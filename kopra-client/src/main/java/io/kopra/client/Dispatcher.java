@@ -9,6 +9,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private static final long SHARD_MAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long RECONNECTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final String CLOSED_MESSAGE = "The client is closed";
+    private static final Duration PIN_RELEASE_TIMEOUT = Duration.ofMinutes(1);
 
     private final ClientOptions options;
     private final ChannelFactory channels;
@@ -192,6 +194,21 @@ final class Dispatcher implements NodeEndpoint.Listener {
     @Override
     public void handleShardMap(ShardMap shardMap) {
         router.adoptShardMap(shardMap);
+    }
+
+    @Override
+    public void handleUnusedPin(String groupId, long pinId) {
+        var unused = releasePin(groupId, pinId);
+    }
+
+    /** Like {@link #submitRequest}. If this fails, the pin expires. */
+    CompletableFuture<RetryState> releasePin(String groupId, long pinId) {
+        ReadRequest release = ReadRequest.newBuilder()
+                .setConsistency(Consistency.PINNED)
+                .setPinId(pinId)
+                .setReleasesPin(true)
+                .build();
+        return submitRequest(Requests.createRead(groupId, release), Deadline.startTimeout(PIN_RELEASE_TIMEOUT));
     }
 
     private static CompletableFuture<RetryState> rejectOperation(Operation operation, ErrorCode code, String message) {

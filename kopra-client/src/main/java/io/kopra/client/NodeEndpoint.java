@@ -23,6 +23,9 @@ final class NodeEndpoint implements BatchStream.Listener {
         void handleShardMapVersion(BatchStream stream, long version);
 
         void handleShardMap(ShardMap shardMap);
+
+        /** See {@link BatchStream.Listener#handleUnusedPin}. */
+        void handleUnusedPin(String groupId, long pinId);
     }
 
     private static final long TICK_MILLIS = 100;
@@ -176,6 +179,11 @@ final class NodeEndpoint implements BatchStream.Listener {
     @Override
     public void handleShardMap(ShardMap shardMap) {
         listener.handleShardMap(shardMap);
+    }
+
+    @Override
+    public void handleUnusedPin(String groupId, long pinId) {
+        listener.handleUnusedPin(groupId, pinId);
     }
 
     @Override

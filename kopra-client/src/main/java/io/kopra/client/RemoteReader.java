@@ -48,12 +48,9 @@ final class RemoteReader implements RowReader {
         return failure;
     }
 
-    /** Returns the request that releases the pin, or null if there is no pin. */
-    @Nullable
-    ReadRequest createPinRelease() {
-        return nextRead.getPinId() == 0
-                ? null
-                : nextRead.toBuilder().setReleasesPin(true).build();
+    /** Returns 0 if there is no pin. */
+    long getPinId() {
+        return nextRead.getPinId();
     }
 
     @Override

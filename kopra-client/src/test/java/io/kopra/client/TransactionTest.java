@@ -2,6 +2,7 @@ package io.kopra.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
@@ -129,6 +130,54 @@ class TransactionTest extends FakeClusterFixture {
                 .extracting(request ->
                         request.getRead().getPinId() + " " + request.getRead().getReleasesPin())
                 .containsExactly("0 false", "42 false", "42 true");
+    }
+
+    @Test
+    void releasesThePinOfALateResponse() {
+        waitUntilRoutedTo(home);
+        home.responseDelayMillis = 1_500;
+        while (home.requests.stream().noneMatch(request -> request.getRead().getCreatesPin())) {
+            var unused = catchThrowable(() -> client.runReadOnlyTransaction(
+                    GROUP, ReadMode.CURRENT, Duration.ofMillis(100), transaction -> transaction.getLong(KEY)));
+        }
+
+        waitUntil(() ->
+                home.requests.stream().anyMatch(request -> request.getRead().getReleasesPin()));
+    }
+
+    @Test
+    void releasesThePinOfAFailedFirstRead() {
+        waitUntilRoutedTo(home);
+        setHandlers(request -> request.getRead().getReleasesPin()
+                ? Response.getDefaultInstance()
+                : request.getRead().getCreatesPin()
+                        ? createError(ErrorCode.OVERLOADED).toBuilder()
+                                .setPinId(42)
+                                .build()
+                        : createError(ErrorCode.LIMIT_EXCEEDED));
+
+        assertThat(catchThrowable(() -> client.runReadOnlyTransaction(
+                        GROUP, ReadMode.CURRENT, TIMEOUT, transaction -> transaction.getLong(KEY))))
+                .hasMessageContaining("LIMIT_EXCEEDED");
+
+        waitUntil(() ->
+                home.requests.stream().anyMatch(request -> request.getRead().getReleasesPin()));
+    }
+
+    @Test
+    void repeatsARefusedReleaseAfterItsTransactionHasReturned() {
+        setHandlers(request -> request.getRead().getReleasesPin()
+                ? createError(ErrorCode.UNAVAILABLE)
+                : group.executeRequest(request));
+        client.runReadOnlyTransaction(GROUP, ReadMode.CURRENT, TIMEOUT, transaction -> transaction.getLong(KEY));
+        AtomicInteger releaseCount = new AtomicInteger();
+
+        setHandlers(request -> {
+            releaseCount.addAndGet(request.getRead().getReleasesPin() ? 1 : 0);
+            return Response.getDefaultInstance();
+        });
+
+        waitUntil(() -> releaseCount.get() > 0);
     }
 
     private List<CommitRequest> getCommits() {

@@ -52,8 +52,7 @@ public final class Node implements CallHandler {
     private final Evaluator evaluator;
     private final List<String> procedureNames;
     private final BatchWriter batches;
-    private final ConnectionPins connectionPins =
-            new ConnectionPins((call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse));
+    private final ConnectionPins connectionPins;
     /** Null once the node runs. */
     private @Nullable RecoveredState recovered;
 
@@ -71,6 +70,9 @@ public final class Node implements CallHandler {
      */
     public Node(NodeSettings settings, Environment environment, Map<String, Procedure> procedures) {
         runtime = new NodeRuntime(settings, environment);
+        connectionPins = new ConnectionPins(
+                runtime.timers(),
+                (call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse));
         evaluator = new Evaluator(settings.timing(), procedures);
         procedureNames = procedures.keySet().stream().sorted().toList();
         RecoveredState state = Recovery.recoverState(environment.storage(), settings.capacity());

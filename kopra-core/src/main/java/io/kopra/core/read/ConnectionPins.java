@@ -1,25 +1,33 @@
 package io.kopra.core.read;
 
 import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
+import io.kopra.core.runtime.Timers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Tracks the pins that this node's client connections use, and tells the node that holds each pin, which may be another
- * one, when the connection closes.
+ * Tracks the pins that this node's client connections use. It tells the node that holds each pin, which may be another
+ * one, that the client has got the pin, and when the connection closes.
  */
 public final class ConnectionPins {
     /** An older pin is left to its idle timeout. */
     private static final int MAX_TRACKED_PINS = 16_384;
+
+    /** Most transactions end sooner, and need no confirmation. */
+    private static final long CONFIRMATION_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** A connection with unanswered reads that create or use a pin. */
     private static final class Connection {
@@ -30,8 +38,12 @@ public final class ConnectionPins {
     private final BiConsumer<Call, Consumer<Response>> callHandler;
     private final Map<Long, Connection> connectionsById = new HashMap<>();
     private final LinkedHashMap<Long, Call> closeNoticesByPinId = new LinkedHashMap<>();
+    private final Set<Long> unconfirmedPinIds = new LinkedHashSet<>();
+    private final Timers timers;
+    private boolean isConfirmationScheduled;
 
-    public ConnectionPins(BiConsumer<Call, Consumer<Response>> callHandler) {
+    public ConnectionPins(Timers timers, BiConsumer<Call, Consumer<Response>> callHandler) {
+        this.timers = timers;
         this.callHandler = callHandler;
     }
 
@@ -51,6 +63,7 @@ public final class ConnectionPins {
             }
             if (read.getReleasesPin() && !response.hasError()) {
                 closeNoticesByPinId.remove(read.getPinId());
+                unconfirmedPinIds.remove(read.getPinId());
             } else if (response.getPinId() != 0) {
                 trackPin(connection, call, response.getPinId());
             }
@@ -87,6 +100,37 @@ public final class ConnectionPins {
         closeNoticesByPinId.putLast(pinId, notice);
         if (closeNoticesByPinId.size() > MAX_TRACKED_PINS) {
             closeNoticesByPinId.pollFirstEntry();
+        }
+        if (call.getRequest().getRead().getCreatesPin()) {
+            scheduleConfirmation(pinId);
+        }
+    }
+
+    private void scheduleConfirmation(long pinId) {
+        unconfirmedPinIds.add(pinId);
+        if (!isConfirmationScheduled) {
+            isConfirmationScheduled = true;
+            timers.scheduleAfter(CONFIRMATION_DELAY_NANOS, this::confirmPins);
+        }
+    }
+
+    private void confirmPins() {
+        List<Long> pinIds = List.copyOf(unconfirmedPinIds);
+        unconfirmedPinIds.clear();
+        isConfirmationScheduled = false;
+        for (long pinId : pinIds) {
+            Call closeNotice = closeNoticesByPinId.get(pinId);
+            if (closeNotice != null) {
+                Call confirmation = closeNotice.toBuilder()
+                        .clearIsConnectionClosed()
+                        .setConfirmsPin(true)
+                        .build();
+                callHandler.accept(confirmation, response -> {
+                    if (response.hasError() && response.getError().getCode() != ErrorCode.POSITION_TOO_OLD) {
+                        scheduleConfirmation(pinId);
+                    }
+                });
+            }
         }
     }
 }

@@ -41,6 +41,10 @@ final class Pins {
     /** The time that a client has to continue on a new connection, unless other clients need the pin's slot. */
     private static final long RECONNECT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** After this time, a pin that was neither used nor confirmed yields its slot: its id has not reached its client. */
+    private static final long CONFIRMATION_TIMEOUT_NANOS =
+            Duration.ofSeconds(30).toNanos();
+
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
     private static final int SMALL_EFFECTS_BYTES = 64 << 10;
     private static final int SITE_BITS = 3;
@@ -56,6 +60,8 @@ final class Pins {
         private final long id;
         private final long certificateId;
         private long expiryNanos;
+        /** {@link Long#MAX_VALUE} once the pin is confirmed. */
+        private long confirmationDeadlineNanos = Long.MAX_VALUE;
         /** The connection that used the pin last, or 0 if that one is closed or the node itself did. */
         private long connectionId;
         /** The reads in progress, plus one while the pin is in the table. */
@@ -93,6 +99,8 @@ final class Pins {
     private final Map<Long, Pin> pins = new LinkedHashMap<>();
     private final Multiset<Long> pinCountsByConnection = HashMultiset.create();
     private final Multiset<Long> pinCountsByCertificate = HashMultiset.create();
+
+    /** The pins of closed connections, and those whose confirmation is overdue. */
     private final LinkedHashSet<Long> disconnectedPinIds = new LinkedHashSet<>();
 
     private final long maxEffectsBytes;
@@ -111,7 +119,7 @@ final class Pins {
     }
 
     /**
-     * Returns whether the client of {@code call} may pin the replica, and releases pins of closed connections as needed for that. A
+     * Returns whether the client of {@code call} may pin the replica, and releases pins that no client holds as needed for that. A
      * replica's effects reach the store within milliseconds, so a read that they fail succeeds when it is repeated.
      */
     boolean tryMakeRoom(Replica replica, Call call) {
@@ -149,6 +157,9 @@ final class Pins {
                 localVoter.getClientPosition(replica),
                 runtime.environment().storage().acquireSnapshot());
         assignPin(pin, call.getConnectionId(), IDLE_TIMEOUT_NANOS);
+        if (call.getConnectionId() != 0) {
+            pin.confirmationDeadlineNanos = runtime.getNowNanos() + CONFIRMATION_TIMEOUT_NANOS;
+        }
         pinCountsByCertificate.add(pin.certificateId);
         pins.put(pinId, pin);
         effectsBytes += countBytes(pin.unwrittenEffects);
@@ -161,8 +172,11 @@ final class Pins {
         return pin != null && pin.groupId.equals(groupId) ? pin : null;
     }
 
-    /** Moves the pin to the connection of {@code call}, or records that its connection has closed. */
+    /** Moves the pin to the connection of {@code call}, or records a confirmation or that its connection has closed. */
     void recordUse(Pin pin, Call call) {
+        if (call.getConfirmsPin() && pin.connectionId != call.getConnectionId()) {
+            return;
+        }
         if (!call.getIsConnectionClosed()) {
             assignPin(pin, call.getConnectionId(), IDLE_TIMEOUT_NANOS);
         } else if (pin.connectionId == call.getConnectionId()) {
@@ -178,6 +192,7 @@ final class Pins {
         }
         disconnectedPinIds.remove(pin.id);
         pin.connectionId = connectionId;
+        pin.confirmationDeadlineNanos = Long.MAX_VALUE;
         pin.expiryNanos = runtime.getNowNanos() + timeoutNanos;
     }
 
@@ -207,5 +222,8 @@ final class Pins {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::releasePin);
+        pins.values().stream()
+                .filter(pin -> pin.confirmationDeadlineNanos <= nowNanos)
+                .forEach(pin -> disconnectedPinIds.add(pin.id));
     }
 }

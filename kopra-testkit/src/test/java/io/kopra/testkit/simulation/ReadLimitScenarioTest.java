@@ -11,6 +11,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
@@ -83,6 +84,20 @@ class ReadLimitScenarioTest {
         assertThat(readPin(pinIds.get(0)).hasError()).isFalse();
         assertThat(readPin(pinIds.get(1)).hasError()).isFalse();
         assertThat(readPin(pinIds.get(2)).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @Test
+    void pinThatNoClientHasReceivedYieldsItsSlot() {
+        List<Long> heldPinIds = createPins(E, 1, 3);
+        Runnable removeRule =
+                script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.FORWARDED_RESPONSE));
+        assertThat(createPins(E, 1, 1_100)).isEmpty();
+        removeRule.run();
+
+        script.runFor(TimeUnit.SECONDS.toNanos(40));
+
+        assertThat(createPins(E, 1, 1_100)).hasSize(1_024 - heldPinIds.size());
+        assertThat(heldPinIds).noneMatch(pinId -> readPin(pinId).hasError());
     }
 
     private List<Long> createPins(int site, long connectionId, int requestCount) {

@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not complete syncs."
 
+      - alert: KopraStoreStuck
+        expr: kopra_store_stuck == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store of {{ $labels.instance }} makes no progress."
+
       - alert: KopraDiskFillsUp
         expr: predict_linear(kopra_disk_free_bytes[6h], 24 * 3600) < 0
         for: 30m

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -37,6 +38,9 @@ public final class DiskStorage implements Storage, Closeable {
     private final BallastFile ballast;
     private final Thread checkpointThread;
     private final Eraser eraser;
+    private final StallDetector stallDetector = new StallDetector();
+    private final IndexWriteProbe indexWrites;
+    private final AtomicLong pollCount = new AtomicLong();
     private @Nullable Thread erasureThread;
 
     private DiskStorage(
@@ -45,7 +49,8 @@ public final class DiskStorage implements Storage, Closeable {
             StorageEngine engine,
             DiskSpaceMonitor diskSpace,
             StoragePipeline pipeline,
-            BallastFile ballast) {
+            BallastFile ballast)
+            throws IOException {
         this.directory = directory;
         this.store = store;
         this.engine = engine;
@@ -54,6 +59,7 @@ public final class DiskStorage implements Storage, Closeable {
         this.ballast = ballast;
         this.checkpointThread = pipeline.createThread("kopra-checkpoint", this::runCheckpoints);
         this.eraser = new Eraser(engine, store, pipeline::isRunning);
+        this.indexWrites = new IndexWriteProbe(directory.createStoreDirectory());
     }
 
     /**
@@ -122,6 +128,11 @@ public final class DiskStorage implements Storage, Closeable {
     public long replayWal(BatchReplayer replayer) {
         try (ExecutorService executor = Executors.newFixedThreadPool(REPLAY_THREAD_COUNT)) {
             long lastSequence = engine.replayWal(replayer, executor);
+            pipeline.setMaintenanceAction(() -> {
+                if (stallDetector.isInLongStep()) {
+                    indexWrites.measureTables();
+                }
+            });
             pipeline.startThreads();
             checkpointThread.start();
             return lastSequence;
@@ -148,6 +159,7 @@ public final class DiskStorage implements Storage, Closeable {
 
     private void runCheckpoints() throws IOException, InterruptedException {
         while (pipeline.isRunning()) {
+            pollCount.incrementAndGet();
             directory.checkNames();
             store.groups().runMaintenance(isDiskFull(), () -> LockSupport.parkNanos(CHECKPOINT_PAUSE.toNanos()));
             store.index().closeIdleIterators();
@@ -169,6 +181,17 @@ public final class DiskStorage implements Storage, Closeable {
     @Override
     public boolean isDiskFull() {
         return diskSpace.isDiskFull();
+    }
+
+    @Override
+    public String describeStall(long nowNanos) {
+        return stallDetector.describeStall(
+                new StallDetector.Progress(
+                        pipeline.hasUnappliedBatches(),
+                        pipeline.getApplyCount(),
+                        pollCount.get(),
+                        store.groups().getCheckpointStepCount() + indexWrites.getChangeCount()),
+                nowNanos);
     }
 
     /** Any thread may call this, also during and after {@link #close}. */

@@ -45,6 +45,9 @@ final class StoragePipeline {
     private final Thread maintenanceThread = createThread("kopra-storage-maintenance", this::runMaintenance);
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private final AtomicLong unwrittenBatchCount = new AtomicLong();
+    private final AtomicLong unappliedBatchCount = new AtomicLong();
+    private final AtomicLong applyCount = new AtomicLong();
+    private volatile Runnable maintenanceAction = () -> {};
     private volatile WalCounters walCounters = new WalCounters(0, 0, 0, 0);
     private volatile boolean isStopping;
 
@@ -64,6 +67,11 @@ final class StoragePipeline {
         syncThread.start();
         applyThread.start();
         maintenanceThread.start();
+    }
+
+    /** Makes the maintenance thread also run {@code action}, several times a second. */
+    void setMaintenanceAction(Runnable action) {
+        maintenanceAction = action;
     }
 
     void submitBatch(Submission submission) {
@@ -101,6 +109,16 @@ final class StoragePipeline {
         return unwrittenBatchCount.get();
     }
 
+    /** Returns whether a synced batch waits for the store. */
+    boolean hasUnappliedBatches() {
+        return unappliedBatchCount.get() > 0;
+    }
+
+    /** See {@link StallDetector.Progress#applyCount}. */
+    long getApplyCount() {
+        return applyCount.get();
+    }
+
     boolean hasFailed() {
         return hasFailed.get();
     }
@@ -135,6 +153,7 @@ final class StoragePipeline {
             long syncNanos = System.nanoTime() - startNanos;
             countSync(run.size(), syncNanos);
             scheduleCallbacks(run, Submission::onSynced);
+            unappliedBatchCount.addAndGet(run.size());
             run.forEach(applyQueue::addSubmission);
         }
     }
@@ -158,10 +177,14 @@ final class StoragePipeline {
                 run = applyQueue.takeRun()) {
             for (List<Submission> part : Lists.partition(run, engine.needsSmallWrites() ? 1 : run.size())) {
                 List<StorageBatch> batches = extractBatches(part);
-                if (!retryWhileDiskFull(() -> engine.applyBatches(batches))) {
+                if (!retryWhileDiskFull(() -> {
+                    applyCount.incrementAndGet();
+                    engine.applyBatches(batches);
+                })) {
                     return;
                 }
             }
+            unappliedBatchCount.addAndGet(-run.size());
             unwrittenBatchCount.addAndGet(-run.size());
             scheduleCallbacks(run, Submission::onWritten);
         }
@@ -170,6 +193,7 @@ final class StoragePipeline {
     private void runMaintenance() throws IOException {
         while (isRunning()) {
             diskSpace.refreshState();
+            maintenanceAction.run();
             engine.runMaintenance();
             LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
         }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import io.kopra.core.environment.GroupRows;
+import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -200,6 +203,25 @@ class DiskStorageTest {
             assertThat(readRow(4)).isEqualTo(TestBatches.createValue(4, 100));
         }
         assertThat(path.resolve("UNREADABLE")).doesNotExist();
+    }
+
+    @Test
+    void reportsCheckpointThatWaitsForAStoppedRead() throws Exception {
+        long second = 0;
+        try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+            GroupRows stoppedRead = snapshot.openGroup(new byte[8], ReadMode.BLOCKING);
+            writeBatches(30, 20_000, 0);
+            storage.startErasures(this::submitWrites);
+            CompletableFuture<Void> _ = storage.eraseDeletedData();
+            while (!storage.describeStall(TimeUnit.SECONDS.toNanos(++second)).contains("checkpoint thread")) {
+                Thread.sleep(100);
+            }
+            stoppedRead.close();
+        }
+        while (!storage.describeStall(TimeUnit.SECONDS.toNanos(++second)).isEmpty()) {
+            Thread.sleep(100);
+        }
+        assertThat(fatalError).isNotDone();
     }
 
     @Test

@@ -86,7 +86,7 @@ public record NodeSummary(
                 isRunning
                         && isMember
                         && status.getWaitingReason().isEmpty()
-                        && !status.getIsWalStalled()
+                        && !status.getIsWalStalled() && status.getStoreStall().isEmpty()
                         && !status.getIsDiskFull()
                         && !isCutOff(shardMap, status),
                 status.getIncarnation(),
@@ -129,6 +129,9 @@ public record NodeSummary(
         }
         if (status.getIsWalStalled()) {
             problems.add("WAL is stalled");
+        }
+        if (!status.getStoreStall().isEmpty()) {
+            problems.add("store is stuck: " + status.getStoreStall());
         }
         if (status.getIsDiskFull()) {
             problems.add("disk is full");

@@ -71,6 +71,7 @@ class ClusterStatusTest {
                 status -> status.setJoiningShardCount(1),
                 status -> status.setLaggingGroupCount(1),
                 status -> status.setIsWalStalled(true),
+                status -> status.setStoreStall("its apply thread has made no progress for 10 s"),
                 status -> status.getPeersBuilder(0).setHasGrant(false),
                 status -> status.getPeersBuilder(0).setHasChangeBacklog(true));
         ShardMap.Builder joiningMap = SHARD_MAP.toBuilder();

@@ -41,4 +41,9 @@ public interface Storage {
 
     /** Returns whether free disk space is below the reserve that deletes, compaction and recovery need. */
     boolean isDiskFull();
+
+    /** Returns why the store counts as stuck, or an empty string. The event loop calls this about once a tick. */
+    default String describeStall(long nowNanos) {
+        return "";
+    }
 }

@@ -63,7 +63,8 @@ final class Inspector {
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         runtime.environment().clock().getWallMillis()))
                 .addAllDivergences(roles.scrubber.getDivergences())
-                .setIsWalStalled(batches.isStalled())
+                .setIsWalStalled(batches.isWalStalled())
+.setStoreStall(batches.getStoreStall())
                 .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);

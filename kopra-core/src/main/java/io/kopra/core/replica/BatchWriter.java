@@ -68,6 +68,8 @@ public final class BatchWriter {
     private long heapBytes;
     private long unwrittenBytes;
     private int unwrittenReplicaCount;
+    private String storeStall = "";
+    private long nextStoreCheckNanos;
 
     /** The incarnation whose syncs go to the disk proof, or 0 while the disk is not verified. */
     private long provenRunId;
@@ -128,8 +130,23 @@ public final class BatchWriter {
         expiredSequence = openSequence;
     }
 
-    /** Returns whether the oldest unsynced batch has waited so long that peers should go around this node. */
+    /** Returns whether peers should go around this node, because its WAL or its store has stopped. */
     public boolean isStalled() {
+        return isWalStalled() || !getStoreStall().isEmpty();
+    }
+
+    /** Returns why the store counts as stuck, or an empty string. */
+    public String getStoreStall() {
+        long nowNanos = runtime.getNowNanos();
+        if (nowNanos >= nextStoreCheckNanos) {
+            nextStoreCheckNanos = nowNanos + runtime.intervals().getTickNanos();
+            storeStall = runtime.environment().storage().describeStall(nowNanos);
+        }
+        return storeStall;
+    }
+
+    /** Returns whether the oldest unsynced batch has waited for the link timeout. */
+    public boolean isWalStalled() {
         return getSyncWaitNanos() > runtime.intervals().getLinkTimeoutNanos();
     }
 

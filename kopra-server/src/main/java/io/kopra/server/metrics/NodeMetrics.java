@@ -116,6 +116,8 @@ public final class NodeMetrics implements AutoCloseable {
         registerStatusGauge("dead.letters", NodeStatus::getDeadLetterCount);
         registerStatusGauge("dead.letter.groups", NodeStatus::getDeadLetterGroupCount);
         registerStatusGauge("wal.stalled", status -> toNumber(status.getIsWalStalled()));
+        registerStatusGauge(
+                "store.stuck", status -> toNumber(!status.getStoreStall().isEmpty()));
         registerStatusGauge("disk.full", status -> toNumber(status.getIsDiskFull()));
     }
 

@@ -172,6 +172,7 @@ final class CheckpointWriter {
 
     private void deleteRanges(IndexTable table) throws IOException {
         for (KeyRange range : getTable(table).listDeletedRanges()) {
+            reader.segments().countStep();
             batch.deleteRange(table, range);
         }
     }
@@ -180,6 +181,7 @@ final class CheckpointWriter {
         deleteRanges(table);
         RowCursor cursor = getTable(table).openCursor(false);
         for (cursor.seekKey(Keys.EMPTY); cursor.isValid; cursor.advanceRow()) {
+            reader.segments().countStep();
             batch.writeValue(table, cursor.copyKey(), cursor.isTombstone() ? null : cursor.copyValueBytes());
         }
     }
@@ -198,6 +200,7 @@ final class CheckpointWriter {
     }
 
     private void writeGroup(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer) throws IOException {
+        reader.segments().countStep();
         boolean isInVictim = victimKeys.hasGroup(group);
         boolean isDeleted = memtable.isGroupDeleted(group, memtable.getPublishedBytes());
         if (writes == null && !isInVictim && !isDeleted) {

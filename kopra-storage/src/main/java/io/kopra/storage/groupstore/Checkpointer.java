@@ -160,6 +160,7 @@ final class Checkpointer {
                     settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch);
             writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
+            segments.countStep();
 
             long previousFileBytes = segments.getFileBytes();
             long movedBytes = victims.stream()
@@ -195,6 +196,7 @@ final class Checkpointer {
         } catch (DiskFullException e) {
             // The next call flushes again.
         }
+        segments.countStep();
         generations.reclaimMemory();
         segments.deleteDeadSegments(
                 segment -> segment.endCheckpoint > durableNumber || generations.isReadable(segment));
@@ -205,6 +207,7 @@ final class Checkpointer {
         int count = 0;
         while (count < victims.size()
                 && (count == 0 || victimKeys.getPublishedBytes() < settings.memtableBytes() / 2)) {
+            segments.countStep();
             SegmentSummary.collectKeys(victims.get(count++), resources.memory(), victimKeys, settings.memtableBytes());
         }
         return victims.subList(0, count);

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 final class Generations {
     private final MemtableMemory memory;
+    private final Runnable onProgress;
     private final List<Generation> generations = new ArrayList<>();
     private final List<Checkpoint> checkpoints = new ArrayList<>();
 
@@ -20,7 +21,9 @@ final class Generations {
     private volatile Generation current;
     private volatile ReadGate gate = new ReadGate();
 
-    Generations(MemtableMemory memory, Generation first) {
+    /** {@code onProgress} is called while a wait for running reads advances. */
+    Generations(MemtableMemory memory, Runnable onProgress, Generation first) {
+        this.onProgress = onProgress;
         this.memory = memory;
         this.current = first;
         registerGeneration(first);
@@ -99,7 +102,7 @@ final class Generations {
     private void awaitRunningReads() {
         ReadGate previous = gate;
         gate = new ReadGate();
-        previous.closeGate();
+        previous.closeGate(onProgress);
     }
 
     /** Any thread may call this. */

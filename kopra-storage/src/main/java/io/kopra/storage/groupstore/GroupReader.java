@@ -31,6 +31,7 @@ final class GroupReader implements GroupRows {
 
     @Override
     public void readValue(byte[] key, ValueSink sink) {
+        gate.recordProgress();
         for (int index = 0; index < layers.size(); index++) {
             MemtableRows rows = layers.get(index);
             int value = rows.findValue(key);
@@ -65,6 +66,7 @@ final class GroupReader implements GroupRows {
                 if (access == Access.CACHE_ONLY && cursor.skippedCount > RowCursor.FREE_SKIP_COUNT) {
                     throw CacheMissException.INSTANCE;
                 }
+                gate.recordProgress();
                 cursor.advanceRow();
             }
             snapshot.addSkippedKeys(cursor);

@@ -99,6 +99,7 @@ public final class GroupStore implements OrderedStore, Closeable {
         this.reader = new PageReader(segments, cache, resources.readFailureListener());
         this.generations = new Generations(
                 memtableMemory,
+                segments::countStep,
                 new Generation(
                         createMemtable(),
                         null,
@@ -247,6 +248,11 @@ public final class GroupStore implements OrderedStore, Closeable {
         } finally {
             checkpointLock.unlock();
         }
+    }
+
+    /** Returns a count that rises with each short step of a checkpoint. Any thread may call this. */
+    public long getCheckpointStepCount() {
+        return segments.getStepCount();
     }
 
     /** Excludes the index. Any thread may call this, also after {@link #close}. */

@@ -136,6 +136,7 @@ final class GroupWriter {
 
     /** Consumes the changes below {@code end}, unless it returns true. */
     private boolean hidesLargeRow(PageRef innerPage, byte @Nullable [] end, RowCursor changes) {
+        reader.segments().countStep();
         // The next checkpoint will probably need the page again, so it enters the cache.
         try (Page page = reader.readPage(innerPage, Access.BLOCKING)) {
             while (changes.isBelow(end)) {

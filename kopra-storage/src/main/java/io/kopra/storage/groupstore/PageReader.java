@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener) {
     /** Returns the page, which the caller closes. */
     Page readPage(PageRef ref, Access access) {
+        if (access == Access.CHECKPOINT) {
+            segments.countStep();
+        }
         PinnedBytes cached = cache.findEntry(ref.address(), access != Access.CHECKPOINT);
         if (cached != null && cached.sizeBytes() == ref.pageBytes()) {
             Page page = new Page(cached);

@@ -105,6 +105,7 @@ final class PageWriter {
 
     /** Records that the new checkpoint does not refer to the page. Older ones can still read it. */
     void freePage(PageRef ref) {
+        reader.segments().countStep();
         reader.segments().getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
         if (reader.cache().mayContain(ref.address())) {
             obsoleteAddresses.add(ref.address());

@@ -9,6 +9,7 @@ public final class ReadGate {
 
     private final AtomicInteger readerCount = new AtomicInteger();
     private volatile boolean isClosed;
+    private volatile boolean hasReaderAdvanced;
 
     /** Returns whether the database is open. If so, it stays open until {@link #exitGate}. Calls may nest. */
     public boolean tryEnterGate() {
@@ -24,14 +25,30 @@ public final class ReadGate {
         readerCount.decrementAndGet();
     }
 
+    /** Called by a long read for each row. */
+    void recordProgress() {
+        if (isClosed) {
+            hasReaderAdvanced = true;
+        }
+    }
+
     /** Refuses new readers and waits for the current ones. Returns false if the gate was closed already. */
-    public synchronized boolean closeGate() {
+    public boolean closeGate() {
+        return closeGate(() -> {});
+    }
+
+    /** Also calls {@code onProgress} while the awaited reads advance. */
+    synchronized boolean closeGate(Runnable onProgress) {
         if (isClosed) {
             return false;
         }
         isClosed = true;
         while (readerCount.get() > 0) {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+            if (hasReaderAdvanced) {
+                hasReaderAdvanced = false;
+                onProgress.run();
+            }
         }
         return true;
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
 /**
@@ -38,6 +39,8 @@ final class SegmentSet implements Closeable {
     private final SortedSet<Integer> orphanNumbers;
 
     private final AtomicLong remainingNewBytes = new AtomicLong(Long.MAX_VALUE);
+    private final LongAdder stepCount = new LongAdder();
+
     private int lastNumber;
     private volatile long fileBytes;
     private volatile long garbageBytes;
@@ -92,6 +95,15 @@ final class SegmentSet implements Closeable {
         return segment;
     }
 
+    /** Counts a short step of a checkpoint, to show that it advances. Any thread may call this. */
+    void countStep() {
+        stepCount.increment();
+    }
+
+    long getStepCount() {
+        return stepCount.sum();
+    }
+
     /** Sets what the next checkpoint may write. */
     void limitNewBytes(long maxBytes) {
         remainingNewBytes.set(maxBytes);
@@ -99,6 +111,7 @@ final class SegmentSet implements Closeable {
 
     /** Called before each write to a new segment. */
     void reserveNewBytes(int byteCount) throws DiskFullException {
+        countStep();
         if (remainingNewBytes.addAndGet(-byteCount) < 0) {
             throw new DiskFullException("A checkpoint would take the disk space that cleaning needs");
         }
@@ -164,6 +177,7 @@ final class SegmentSet implements Closeable {
         liveSegments.forEach(segment -> segment.freedBytes.set(0));
         while (!newSegments.isEmpty()) {
             newSegments.removeLast().deleteFile();
+            countStep();
         }
     }
 
@@ -173,6 +187,7 @@ final class SegmentSet implements Closeable {
             deadSegments.remove(segment);
             segmentsByNumber.remove(segment.number);
             segment.deleteFile();
+            countStep();
             fileBytes = getFileBytes() - segment.usage.getFileBytes();
         }
     }
@@ -180,6 +195,7 @@ final class SegmentSet implements Closeable {
     void deleteOrphans() throws IOException {
         while (!orphanNumbers.isEmpty()) {
             directory.deleteFile(Segment.formatName(orphanNumbers.removeFirst()));
+            countStep();
         }
     }
 

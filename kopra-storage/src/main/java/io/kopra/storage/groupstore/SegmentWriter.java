@@ -66,6 +66,7 @@ final class SegmentWriter {
         buffer.put(new byte[-buffer.position() & (WalFile.BLOCK_BYTES - 1)]);
         writeBuffer(finished);
         finished.getFile().syncData();
+        segments.countStep();
         segments.releaseFile(finished);
         segment = null;
         summary = new SegmentSummary();
@@ -99,6 +100,7 @@ final class SegmentWriter {
         boolean isDue = writtenBytes - syncedBytes >= intervalBytes;
         if (isDue) {
             target.getFile().syncData();
+            segments.countStep();
             syncedBytes = writtenBytes;
         }
         return isDue;

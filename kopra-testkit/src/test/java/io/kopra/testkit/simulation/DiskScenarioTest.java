@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.PeerStatus;
+import io.kopra.storage.StallDetector;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Action;
 import java.util.ArrayList;
@@ -135,6 +137,29 @@ class DiskScenarioTest {
 
         releases.forEach(Runnable::run);
         script.commitWrite(A);
+        script.auditCluster();
+    }
+
+    @Test
+    void anotherSiteTakesOverFromAStuckStore() {
+        script.commitWrite(A);
+        Runnable release = script.getHardware(A).hungStore.addHold();
+        script.commitWrite(A);
+        script.runFor(StallDetector.TIMEOUT.toNanos() + 2 * LEASE_NANOS);
+
+        assertThat(script.getMachine(A).getStatus().getStoreStall()).contains("apply thread");
+        assertThat(script.getMachine(A).getStatus().getIsWalStalled()).isFalse();
+        assertThat(script.getMachine(B).getStatus().getPeersList())
+                .filteredOn(PeerStatus::getIsSuspected)
+                .extracting(PeerStatus::getSiteName)
+                .containsExactly("a");
+        long ownCommitCount = script.getCounter(A, "commits");
+        script.commitWrites(A, List.of(GROUP_ID), 5);
+        assertThat(script.getCounter(A, "commits")).isEqualTo(ownCommitCount).isPositive();
+
+        release.run();
+        script.runFor(LEASE_NANOS);
+        assertThat(script.getMachine(A).getStatus().getStoreStall()).isEmpty();
         script.auditCluster();
     }
 

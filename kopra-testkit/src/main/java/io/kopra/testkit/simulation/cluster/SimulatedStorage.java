@@ -6,6 +6,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.storage.DiskFullException;
+import io.kopra.storage.StallDetector;
 import io.kopra.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +29,9 @@ final class SimulatedStorage implements Storage {
     private final StorageEngine engine;
     private final List<Submission> unappended = new ArrayList<>();
     private final List<Submission> unapplied = new ArrayList<>();
+    private final StallDetector stallDetector = new StallDetector();
     private boolean isAppending;
+    private long applyCount;
 
     SimulatedStorage(SimulatedCluster cluster, Machine machine, NodeProcess process) throws IOException {
         this.machine = machine;
@@ -81,6 +84,13 @@ final class SimulatedStorage implements Storage {
         return hardware.fullDisk.isSuspended();
     }
 
+    /** The simulated checkpoints run within the other steps, and so never stop by themselves. */
+    @Override
+    public String describeStall(long nowNanos) {
+        return stallDetector.describeStall(
+                new StallDetector.Progress(!unapplied.isEmpty(), applyCount, nowNanos, 0), nowNanos);
+    }
+
     private void scheduleAppend() {
         if (!isAppending && !unappended.isEmpty()) {
             isAppending = true;
@@ -117,6 +127,7 @@ final class SimulatedStorage implements Storage {
     }
 
     private void applyBatches() throws IOException {
+        applyCount++;
         engine.applyBatches(listBatches(unapplied));
         unapplied.forEach(submission -> process.postEvent(submission.onWritten));
         unapplied.clear();

@@ -58,7 +58,11 @@ final class Eraser {
                 (MIN_FIRST_PASS_DELAY.toMillis() * ThreadLocalRandom.current().nextDouble(1, 2));
         for (; isRunning.getAsBoolean(); delayMillis = PASS_INTERVAL.toMillis()) {
             List<CompletableFuture<Void>> served = new ArrayList<>();
-            Stream.ofNullable(requests.poll(delayMillis, TimeUnit.MILLISECONDS)).forEach(served::add);
+            long startMillis = System.currentTimeMillis();
+            // The deadline for erasure is in days of the wall clock, like the age of a segment. A step back counts too.
+            while (served.isEmpty() && Math.abs(System.currentTimeMillis() - startMillis) < delayMillis) {
+                Stream.ofNullable(requests.poll(1, TimeUnit.SECONDS)).forEach(served::add);
+            }
             requests.drainTo(served);
             try {
                 runPass(writeBack, !served.isEmpty());
@@ -91,8 +95,12 @@ final class Eraser {
         store.index().compactEntries();
     }
 
-    private void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        while (!condition.getAsBoolean()) {
+    private interface Condition {
+        boolean isSatisfied() throws IOException;
+    }
+
+    private void waitUntil(Condition condition) throws IOException, InterruptedException {
+        while (!condition.isSatisfied()) {
             checkRunning();
             Thread.sleep(POLL_INTERVAL);
         }

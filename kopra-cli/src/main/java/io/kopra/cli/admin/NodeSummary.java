@@ -67,6 +67,9 @@ public record NodeSummary(
             problems.add(String.valueOf(result.failure()));
         } else if (!isRunning) {
             problems.add("does not vote yet: " + status.getWaitingReason());
+            if (status.getIsDiskFull()) {
+                problems.add("disk is full");
+            }
         } else if (!isMember) {
             problems.add("runs as member %d of cluster %s".formatted(status.getMemberId(), status.getClusterId()));
         } else {
@@ -86,7 +89,8 @@ public record NodeSummary(
                 isRunning
                         && isMember
                         && status.getWaitingReason().isEmpty()
-                        && !status.getIsWalStalled() && status.getStoreStall().isEmpty()
+                        && !status.getIsWalStalled()
+                        && status.getStoreStall().isEmpty()
                         && !status.getIsDiskFull()
                         && !isCutOff(shardMap, status),
                 status.getIncarnation(),

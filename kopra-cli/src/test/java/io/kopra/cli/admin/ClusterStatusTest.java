@@ -97,6 +97,14 @@ class ClusterStatusTest {
     }
 
     @Test
+    void namesTheFullDiskOfAStartingNode() {
+        ClusterStatus status = summarizeCluster(
+                SHARD_MAP, Set.of(), node -> node.setState(NodeState.STARTING).setIsDiskFull(true));
+
+        assertThat(status.nodes()).flatMap(NodeSummary::problems).contains("disk is full");
+    }
+
+    @Test
     void countsVotersPerShard() {
         ClusterStatus differentShards = summarizeCluster(SHARD_MAP, Set.of("a1", "b2"), _ -> {});
 

@@ -64,7 +64,7 @@ final class Inspector {
                         runtime.environment().clock().getWallMillis()))
                 .addAllDivergences(roles.scrubber.getDivergences())
                 .setIsWalStalled(batches.isWalStalled())
-.setStoreStall(batches.getStoreStall())
+                .setStoreStall(batches.getStoreStall())
                 .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);

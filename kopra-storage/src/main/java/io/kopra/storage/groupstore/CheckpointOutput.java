@@ -16,4 +16,5 @@ record CheckpointOutput(
         SegmentWriter treeSegments,
         SegmentWriter logSegments,
         Set<Integer> victimNumbers,
-        boolean foldsEagerly) {}
+        boolean foldsEagerly,
+        FoldBudget foldBudget) {}

@@ -158,7 +158,7 @@ final class CheckpointWriter {
         try {
             PageWriter pageWriter = new PageWriter(reader, output);
             pageWriters.add(pageWriter);
-            GroupWriter writer = new GroupWriter(reader, pageWriter, settings, output.foldsEagerly());
+            GroupWriter writer = new GroupWriter(reader, pageWriter, settings, output);
             for (int index = nextTaskIndex.getAndIncrement();
                     index < tasks.size() && firstFailure.get() == null;
                     index = nextTaskIndex.getAndIncrement()) {

@@ -37,6 +37,7 @@ final class Checkpointer {
     private final RootIndex roots;
     private final PageReader reader;
     private final SegmentSet segments;
+    private final SpaceBudget spaceBudget;
     private final ByteBuffer deltaBuffer;
     private final ByteBuffer treeBuffer;
     private final ByteBuffer logBuffer;
@@ -52,12 +53,14 @@ final class Checkpointer {
             Generations generations,
             RootIndex roots,
             PageReader reader,
+            SpaceBudget spaceBudget,
             StoreProgress progress) {
         this.settings = settings;
         this.resources = resources;
         this.generations = generations;
         this.roots = roots;
         this.reader = reader;
+        this.spaceBudget = spaceBudget;
         this.segments = reader.segments();
         int bufferBytes =
                 Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
@@ -154,7 +157,8 @@ final class Checkpointer {
                     new SegmentWriter(segments, treeBuffer, settings.segmentBytes(), number, creationMillis),
                     new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, creationMillis),
                     victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
-                    plan.foldsEagerly());
+                    plan.foldsEagerly(),
+                    new FoldBudget(spaceBudget.computeStepBytes()));
 
             CheckpointWriter writer = new CheckpointWriter(
                     settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch);
@@ -166,6 +170,10 @@ final class Checkpointer {
             long movedBytes = victims.stream()
                     .mapToLong(victim -> victim.usage.liveBytes())
                     .sum();
+            if ((!plan.foldsEagerly() || output.foldBudget().hasRefusedFold())
+                    && victims.stream().anyMatch(Segment::needsErasure)) {
+                segments.extendErasure();
+            }
             segments.commitChanges(number);
             lastWrittenBytes = segments.getFileBytes() - previousFileBytes - movedBytes;
             committedProgress = progress;

@@ -54,10 +54,10 @@ final class CleaningPolicy {
      * Plans the cleaning of one checkpoint.
      *
      * @param segments oldest first
-     * @param erasedNumber all segments up to this one must go, whatever their age
      * @param writtenBytes what the previous checkpoint wrote apart from cleaning, which must keep up with that
+     * @param spareBytes the disk space for the live pages of the victims; the first victim may exceed it
      */
-    Plan planCleaning(List<Segment> segments, long nowMillis, boolean isDiskFull, int erasedNumber, long writtenBytes)
+    Plan planCleaning(List<Segment> segments, long nowMillis, boolean isDiskFull, long writtenBytes, long spareBytes)
             throws IOException {
         Set<Segment> victims = new LinkedHashSet<>();
         boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
@@ -65,7 +65,7 @@ final class CleaningPolicy {
                         segments.stream()
                                 .filter(segment -> getAgeMillis(segment, nowMillis) > MAX_AGE.toMillis())
                                 .limit(MAX_EXPIRED_COUNT),
-                        segments.stream().filter(segment -> segment.number <= erasedNumber))
+                        segments.stream().filter(Segment::needsErasure))
                 .toList();
         victims.addAll(expired);
         List<Segment> small = listSmallSegments(segments);
@@ -77,7 +77,9 @@ final class CleaningPolicy {
                 ? settings.segmentBytes() / 4
                 : Math.max(settings.segmentBytes(), 2 * Math.max(settings.memtableBytes(), writtenBytes));
         return new Plan(
-                limitVictims(victims, budgetBytes), isDue || !expired.isEmpty(), isDiskFull || !expired.isEmpty());
+                limitVictims(victims, Math.min(budgetBytes, spareBytes)),
+                isDue || !expired.isEmpty(),
+                isDiskFull || !expired.isEmpty());
     }
 
     /** Returns the segments that merging would make fewer, which excludes those with a large summary. */

@@ -34,6 +34,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     private static final int MEMTABLE_BYTES_PER_SKIP = 32;
     private static final int MEMTABLE_BYTES_PER_ROOT_STRIPE = 128;
     private static final int SLICES_PER_SEGMENT = 4;
+    private static final int MAX_ERASURE_FAILURE_COUNT = 20;
     private static final Runnable NO_PAUSE = Runnables.doNothing();
 
     private final GroupStoreSettings settings;
@@ -73,8 +74,11 @@ public final class GroupStore implements OrderedStore, Closeable {
     /** Slices are smaller by this power of two after checkpoints have found no space, as when they fold older deltas. */
     private int sliceShift;
 
-    private int erasedSegmentNumber;
     private int erasureCheckpointNumber;
+
+    /** The consecutive checkpoints that found no space to rewrite a segment for the erasure. */
+    private int erasureFailureCount;
+
     private volatile boolean isFlushRequested;
     private volatile boolean isWriteStalled;
 
@@ -104,9 +108,10 @@ public final class GroupStore implements OrderedStore, Closeable {
                         createMemtable(),
                         null,
                         new Checkpoint(0, resources.index().openView())));
-        this.checkpointer = new Checkpointer(settings, resources, generations, roots, reader, appliedProgress);
         this.cleaningPolicy = new CleaningPolicy(settings);
         this.spaceBudget = new SpaceBudget(settings, segments, resources.freeBytes());
+        this.checkpointer =
+                new Checkpointer(settings, resources, generations, roots, reader, spaceBudget, appliedProgress);
         this.lastCheckpointMillis = resources.clock().millis();
     }
 
@@ -234,17 +239,24 @@ public final class GroupStore implements OrderedStore, Closeable {
     public void startErasure() throws IOException {
         runExclusively(() -> {
             writeCheckpoint();
-            erasedSegmentNumber = segments.getLastNumber();
+            segments.setNeedsErasure(true);
+            erasureFailureCount = 0;
             erasureCheckpointNumber = generations.getCurrent().checkpoint().number();
         });
     }
 
-    /** Returns whether all files that the last {@link #startErasure} concerns are deleted. */
-    public boolean isErasureComplete() {
+    /** Returns whether all files that the last {@link #startErasure} concerns are deleted.
+     *
+     * @throws DiskFullException if the erasure has been cancelled for lack of space
+     */
+    public boolean isErasureComplete() throws DiskFullException {
         checkpointLock.lock();
         try {
-            return !segments.hasFileUpTo(erasedSegmentNumber)
-                    && generations.getOldestCheckpointNumber() >= erasureCheckpointNumber;
+            if (erasureFailureCount >= MAX_ERASURE_FAILURE_COUNT) {
+                throw new DiskFullException(
+                        "No disk space to rewrite a page file, so deleted data remains in data/pages");
+            }
+            return !segments.hasUnerasedFile() && generations.getOldestCheckpointNumber() >= erasureCheckpointNumber;
         } finally {
             checkpointLock.unlock();
         }
@@ -351,7 +363,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     }
 
     private boolean isErasing() {
-        return segments.getLiveSegments().stream().limit(1).anyMatch(oldest -> oldest.number <= erasedSegmentNumber);
+        return segments.getLiveSegments().stream().anyMatch(Segment::needsErasure);
     }
 
     private void writeDueCheckpoint(boolean isDiskFull, Runnable pauseAction) throws IOException {
@@ -395,8 +407,8 @@ public final class GroupStore implements OrderedStore, Closeable {
                         segments.getLiveSegments(),
                         lastPlanMillis,
                         isDiskFull,
-                        erasedSegmentNumber,
-                        checkpointer.getLastWrittenBytes());
+                        checkpointer.getLastWrittenBytes(),
+                        spaceBudget.computeStepBytes());
     }
 
     private void freezeMemtable() {
@@ -475,12 +487,16 @@ public final class GroupStore implements OrderedStore, Closeable {
             throws IOException {
         lastCheckpointMillis = resources.clock().millis();
         wasOutOfSpace = true;
+        boolean isErasureStep = plan.victims().stream().anyMatch(Segment::needsErasure);
+        boolean hasMovedVictims = false;
         try {
             if (!plan.foldsEagerly() || !spaceBudget.hasSpaceFor(memtable)) {
                 attempt.writeCheckpoint(plan, Long.MAX_VALUE);
+                hasMovedVictims = true;
             } else {
                 try {
                     attempt.writeCheckpoint(plan, spaceBudget.computeMaxBytes(plan.victims()));
+                    hasMovedVictims = true;
                 } catch (DiskFullException e) {
                     // Eager folds also apply the older deltas, which no estimate includes.
                     attempt.writeCheckpoint(CleaningPolicy.Plan.NONE, Long.MAX_VALUE);
@@ -489,8 +505,19 @@ public final class GroupStore implements OrderedStore, Closeable {
         } catch (DiskFullException e) {
             sliceShift = Math.min(sliceShift + 2, Integer.SIZE);
             throw e;
+        } finally {
+            if (isErasureStep) {
+                recordErasureStep(hasMovedVictims);
+            }
         }
         wasOutOfSpace = false;
+    }
+
+    private void recordErasureStep(boolean hasMovedVictims) {
+        erasureFailureCount = hasMovedVictims ? 0 : erasureFailureCount + 1;
+        if (erasureFailureCount >= MAX_ERASURE_FAILURE_COUNT) {
+            segments.setNeedsErasure(false);
+        }
     }
 
     /**
@@ -507,16 +534,12 @@ public final class GroupStore implements OrderedStore, Closeable {
                 break;
             }
             long previousFileBytes = segments.getFileBytes();
-            boolean isErasing = isErasing();
             try {
                 checkpointer.cleanSegments(victims);
             } catch (DiskFullException e) {
                 break;
             }
             hasCleaned = true;
-            if (isErasing) {
-                erasedSegmentNumber = segments.getLastNumber();
-            }
             checkpointer.completeCheckpoints();
             if (segments.getFileBytes() >= previousFileBytes) {
                 break;

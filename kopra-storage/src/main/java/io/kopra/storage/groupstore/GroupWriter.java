@@ -47,16 +47,18 @@ final class GroupWriter {
     private final int foldBytes;
     private final int minLeafWeight;
     private final boolean foldsEagerly;
+    private final FoldBudget foldBudget;
     private long retainedWeight;
 
-    GroupWriter(PageReader reader, PageWriter writer, GroupStoreSettings settings, boolean foldsEagerly) {
+    GroupWriter(PageReader reader, PageWriter writer, GroupStoreSettings settings, CheckpointOutput output) {
         this.reader = reader;
         this.writer = writer;
         this.treeBuilder = new TreeBuilder(reader, writer, settings.pageBytes());
         this.pageBytes = settings.pageBytes();
         this.foldBytes = settings.foldBytes();
         this.minLeafWeight = (int) (settings.pageBytes() * MIN_LEAF_CHANGE_FRACTION);
-        this.foldsEagerly = foldsEagerly;
+        this.foldsEagerly = output.foldsEagerly();
+        this.foldBudget = output.foldBudget();
     }
 
     void freeGroup(GroupRoot root) {
@@ -86,8 +88,11 @@ final class GroupWriter {
         DeltaSize added = measureWrites(writes);
         DeltaSize total = added.addDeltas(deltas);
         int mergedCount = hasVictimDelta ? deltas.size() : countMergedDeltas(deltas, added);
+        boolean isVictimFold = foldsEagerly && hasVictim && (deltas.isEmpty() || foldBudget.tryStartFold());
+        long previousLeafBytes = writer.getLeafBytes();
         boolean isCompleteFold = tree == null
-                || (foldsEagerly && (hasVictim || total.tombstoneCount() > 0))
+                || isVictimFold
+                || (foldsEagerly && writes != null && total.tombstoneCount() > 0)
                 // A moved page is young again, and a log's deleted entries may be the rows of a deleted group.
                 || (group.isShardLog() && hasVictim && total.tombstoneCount() > 0)
                 || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
@@ -119,6 +124,9 @@ final class GroupWriter {
                 TreeUpdate.ChangeFilter filter = isCompleteFold ? TreeUpdate.ChangeFilter.NONE : this::tryRetainChanges;
                 tree = new TreeUpdate(treeBuilder, isFold ? changes : noChanges, filter, deletedRanges, victimPaths)
                         .updateTree(tree);
+            }
+            if (isVictimFold && !deltas.isEmpty()) {
+                foldBudget.countLeafBytes(writer.getLeafBytes() - previousLeafBytes);
             }
             return new GroupRoot(prependDelta(changes, deltas.subList(mergedDeltas.size(), deltas.size())), tree);
         }

@@ -20,6 +20,7 @@ final class PageWriter {
     private boolean cachesLeaves;
     private byte[] content = Keys.EMPTY;
     private int contentBytes;
+    private long leafBytes;
 
     PageWriter(PageReader reader, CheckpointOutput output) {
         this.reader = reader;
@@ -60,6 +61,7 @@ final class PageWriter {
         ByteBuffer record = codec.encodeRecord(content, contentBytes);
         SegmentWriter segments = isDelta && isGroupActive ? output.deltaSegments() : selectTreeSegments();
         long address = segments.appendPage(record, group, isDelta ? null : firstKey);
+        leafBytes += level == 0 ? record.limit() : 0;
         boolean isNeededSoon = !isSplitOff && (level != 0 || cachesLeaves);
         if (isGroupActive
                 && (level > 0 || !group.isShardLog())
@@ -71,6 +73,11 @@ final class PageWriter {
             }
         }
         return new PageRef(address, record.limit(), contentBytes, level, count);
+    }
+
+    /** Returns the size of all new leaves so far, without those that were only moved. */
+    long getLeafBytes() {
+        return leafBytes;
     }
 
     private SegmentWriter selectTreeSegments() {

@@ -55,6 +55,8 @@ final class Segment {
     /** Null unless the segment is being read in order. */
     private volatile @Nullable Window readAheadWindow;
 
+    private boolean needsErasure;
+
     Segment(WalDirectory directory, OpenSegments openSegments, int number, int firstCheckpoint) throws IOException {
         this.directory = directory;
         this.openSegments = openSegments;
@@ -121,6 +123,15 @@ final class Segment {
             summaryContentBytes = RecordCodec.getContentBytes(readRange(usage.pageBytes(), RecordCodec.HEADER_BYTES));
         }
         return summaryContentBytes;
+    }
+
+    /** Returns whether the running erasure must rewrite this segment. */
+    boolean needsErasure() {
+        return needsErasure;
+    }
+
+    void setNeedsErasure(boolean value) {
+        needsErasure = value;
     }
 
     void deleteFile() throws IOException {

@@ -122,13 +122,18 @@ final class SegmentSet implements Closeable {
         openSegments.addFile(segment.getFile());
     }
 
-    synchronized int getLastNumber() {
-        return lastNumber;
+    /** Starts or cancels the erasure of all existing segments. */
+    void setNeedsErasure(boolean value) {
+        segmentsByNumber.values().forEach(segment -> segment.setNeedsErasure(value));
     }
 
-    /** Returns whether any file has a number of at most {@code number}. */
-    boolean hasFileUpTo(int number) {
-        return !orphanNumbers.isEmpty() || segmentsByNumber.keySet().stream().anyMatch(other -> other <= number);
+    /** Extends the erasure to the new segments, because hidden rows may have moved there. */
+    void extendErasure() {
+        newSegments.forEach(segment -> segment.setNeedsErasure(true));
+    }
+
+    boolean hasUnerasedFile() {
+        return !orphanNumbers.isEmpty() || segmentsByNumber.values().stream().anyMatch(Segment::needsErasure);
     }
 
     /** Makes the names of the new, synced segments durable, and adds each changed usage to {@code batch}. */

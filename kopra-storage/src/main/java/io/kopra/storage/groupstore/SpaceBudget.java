@@ -48,8 +48,13 @@ final class SpaceBudget {
 
     /** Returns the most row writes of one slice, if a memtable does not fit as a whole. */
     long computeSliceWriteCount() {
+        return computeStepBytes() / settings.pageBytes();
+    }
+
+    /** Returns what one checkpoint may rewrite for work that can be divided. */
+    long computeStepBytes() {
         long spareBytes = freeBytes.getAsLong() - getCleaningBytes();
-        return Math.max(getMinBudgetBytes(), spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE) / settings.pageBytes();
+        return Math.max(getMinBudgetBytes(), spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE);
     }
 
     /** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
@@ -71,6 +76,12 @@ final class SpaceBudget {
         long remainingBytes = Math.min(freeBytes.getAsLong() / 8 * 7, getCleaningBytes());
         List<Segment> victims = new ArrayList<>();
         for (Segment candidate : candidates) {
+            // An erasure would have to rewrite the pages of an erased segment again if they joined those of an unerased
+            // one.
+            if (!victims.isEmpty()
+                    && candidate.needsErasure() != victims.getFirst().needsErasure()) {
+                continue;
+            }
             if (candidate.usage.liveBytes() <= remainingBytes) {
                 remainingBytes -= candidate.usage.liveBytes();
                 victims.add(candidate);

@@ -29,7 +29,8 @@ public final class StoredSizeCounter {
         segmentWriter = new SegmentWriter(
                 segments, BlockBuffer.allocateBlocks(WalFile.BLOCK_BYTES), SETTINGS.segmentBytes(), 1, 0);
         pageWriter = new PageWriter(
-                reader, new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, Set.of(), false));
+                reader,
+                new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, Set.of(), false, new FoldBudget(0)));
         builder = new TreeBuilder(reader, pageWriter, SETTINGS.pageBytes());
     }
 

@@ -28,7 +28,8 @@ final class StoredPages {
                 new SegmentWriter(segments, BlockBuffer.allocateBlocks(WalFile.BLOCK_BYTES), Integer.MAX_VALUE, 1, 0);
         batch = fixture.index.startBatch();
         writer = new PageWriter(
-                reader, new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, Set.of(), false));
+                reader,
+                new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, Set.of(), false, new FoldBudget(0)));
         writer.startGroup(group, false, GroupRoot.EMPTY);
     }
 

@@ -23,8 +23,9 @@ record EntryMessages(List<Envelope> envelopes, List<Payload> payloads) {
 
     /** Returns whether the outbox of {@code state} has only the messages of the entry at {@code position}, and few. */
     static boolean isWholeOutbox(GroupState state, long position, ByteString effects) {
-        return state.getFirstOutboxPosition() == position
-                && state.getLastOutboxPosition() == position
+        long sequencePosition = OutboxKeys.computeSequencePosition(state, position);
+        return state.getFirstOutboxPosition() == sequencePosition
+                && state.getLastOutboxPosition() == sequencePosition
                 && state.getRunningGeneration() == 0
                 && state.getOutboxMessageCount() <= MAX_DELIVERIES
                 && effects.size() <= MAX_EFFECTS_BYTES;

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The effects and state of the entry that one call would append. Its reads do not see its own mutations. */
 final class EntryBuilder {
-    private static final int POSITION_BITS = 48;
-    private static final int POSITION_BITS_PER_SECOND = 31;
-
     private final EvaluationContext context;
     private final EffectsEncoder effects = new EffectsEncoder();
     private final GroupState.Builder state;
@@ -33,15 +30,9 @@ final class EntryBuilder {
         return ClientPositions.computePosition(context.logPosition() + 1, context.shardOffset(), state);
     }
 
-    /**
-     * A shard that has lost commits reuses log positions. The time of its jump keeps the new sequences above the high-water
-     * marks that receivers have from the lost log. Jumps of release 0.2.0 have only their count, which a rollback repeats.
-     */
     MessageSequence createSequence(int index) {
-        long base = Math.max(
-                (long) state.getRecoveryCount() << POSITION_BITS, state.getJumpSeconds() << POSITION_BITS_PER_SECOND);
         return MessageSequence.newBuilder()
-                .setPosition(base + context.logPosition() + 1)
+                .setPosition(OutboxKeys.computeSequencePosition(state, context.logPosition() + 1))
                 .setIndex(index)
                 .build();
     }

@@ -2,6 +2,7 @@ package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.core.proto.GroupStateOrBuilder;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.replica.StoreKeys;
 import java.nio.ByteBuffer;
@@ -14,7 +15,21 @@ public final class OutboxKeys {
 
     public static final int SEQUENCE_BYTES = Long.BYTES + Integer.BYTES;
 
+    private static final int POSITION_BITS = 48;
+    private static final int POSITION_BITS_PER_SECOND = 31;
+
     private OutboxKeys() {}
+
+    /**
+     * Returns the position in the sequences of the entry with {@code state}. A shard that has lost commits reuses log
+     * positions. The time of its jump keeps the new sequences above the high-water marks that receivers have from the lost
+     * log. Jumps of release 0.2.0 have only their count, which a rollback repeats.
+     */
+    public static long computeSequencePosition(GroupStateOrBuilder state, long logPosition) {
+        long base = Math.max(
+                (long) state.getRecoveryCount() << POSITION_BITS, state.getJumpSeconds() << POSITION_BITS_PER_SECOND);
+        return base + logPosition;
+    }
 
     public static ByteString encodeSequence(MessageSequence sequence) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(SEQUENCE_BYTES)

@@ -14,6 +14,7 @@ import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupRecordOrBuilder;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
@@ -557,9 +558,23 @@ public final class Replica {
     }
 
     /**
-     * Puts the entry that is known to be committed at the next position. If it replaces a different one, the rest of the
-     * tail stays: a higher ballot chose the entry, so every majority outranks this tail and never adopts it.
+     * Returns the position from which the tail follows a different entry than one that {@code record} has learned from a
+     * higher ballot, or 0. Every majority outranks those entries, but the survivors of a lost majority may not.
      */
+    long findSupersededPosition(GroupRecordOrBuilder record) {
+        long firstPosition = Math.max(commitPosition, record.getSkip().getPosition()) + 1;
+        long nextPosition = firstPosition + record.getLearnedEntriesCount();
+        if (nextPosition <= lastPosition && Ballots.isHigher(record.getPromisedBallot(), acceptedBallot)) {
+            for (int index = 0; index < record.getLearnedEntriesCount(); index++) {
+                if (!record.getLearnedEntries(index).equals(getEntry(firstPosition + index))) {
+                    return nextPosition;
+                }
+            }
+        }
+        return 0;
+    }
+
+    /** Puts the entry that is known to be committed at the next position. The rest of the tail stays. */
     private void learnEntry(Entry entry) {
         if (heapEntries != null && hasTail()) {
             Entry replaced = heapEntries.set((int) (commitPosition + 1 - getFirstHeapPosition()), entry);

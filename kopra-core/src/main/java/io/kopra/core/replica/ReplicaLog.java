@@ -81,6 +81,11 @@ public final class ReplicaLog {
 
     /** Applies {@code record} to the replica, and appends it to the open batch. */
     public void logRecord(Replica replica, GroupRecord.Builder record) {
+        long supersededPosition = replica.findSupersededPosition(record);
+        if (supersededPosition > 0) {
+            // An empty copied tail ends the log before that position, and is no vote.
+            record.getCopiedTailBuilder().setBallot(replica.getAcceptedBallot()).setFirstPosition(supersededPosition);
+        }
         GroupRecord built = record.setGroupId(replica.getGroupId()).build();
         int previousKinds = replica.getWorkKinds();
         replica.applyRecord(built, effector);

@@ -21,6 +21,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -86,10 +87,71 @@ class PositionScenarioTest {
         assertThat(executeForCode(read.build())).isEqualTo(ErrorCode.INVALID_REQUEST);
     }
 
+    @Test
+    void snapshotOfAnEmptiedGroupHasANewPosition() {
+        long lostPosition = script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        loseFullSites(() -> {});
+
+        Response snapshot = script.execute(
+                        A,
+                        script.createRequest(GROUP_ID)
+                                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
+                                .build())
+                .awaitResponse();
+
+        assertThat(Ledger.decodeCount(snapshot)).isZero();
+        assertThat(snapshot.getPosition()).isGreaterThan(lostPosition + Positions.MIN_JUMP);
+    }
+
+    @Test
+    void recoveryDoesNotAdoptATailThatFollowsAReplacedEntry() {
+        Runnable healMessages =
+                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        for (int writeCount = 0; writeCount < 5; writeCount++) {
+            script.submit(A, script.createWrite(GROUP_ID));
+        }
+        script.runFor(LEASE_NANOS / 10);
+        Runnable restart = script.getMachine(A).killProcess();
+        healMessages.run();
+        long position = script.commitWrite(B);
+        healMessages = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
+                && (sent.isAccept() || sent.message().hasPrepare()));
+        restart.run();
+        script.runFor(LEASE_NANOS);
+        script.runUntil(() -> script.getMachine(A).sumCounters().get("learned_entries") > 0);
+        script.runFor(LEASE_NANOS / 10);
+        assertThat(script.describeReplica(GROUP_ID, A).getCommitPosition()).isEqualTo(position);
+
+        script.cluster.removeObserver(script.testbed.checker());
+        List.of(B, C, D, E)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        healMessages.run();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(2, 3, 4, 5));
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+
+        assertThat(script.readCount(GROUP_ID, A))
+                .as("the count of applied writes")
+                .isEqualTo(1);
+    }
+
     /** A witness that is cut off never learns the offset, so only the time bounds it. */
     @ParameterizedTest
     @CsvSource({"true, 1", "false, 1000"})
     void recoveryPassesThePositionsOfARestoredGroup(boolean areWitnessesCutOff, long jumpsAboveTheTime) {
+        assertRecoveryPassesRestore(areWitnessesCutOff, jumpsAboveTheTime);
+    }
+
+    @Test
+    @KnownBug(name = "recover_moves_position_backwards", failure = "the position after the recovery")
+    void recoveryPassesARestoreFarAboveTheTimeThatNoSurvivorKnows() {
+        assertRecoveryPassesRestore(true, 1_000);
+    }
+
+    private void assertRecoveryPassesRestore(boolean areWitnessesCutOff, long jumpsAboveTheTime) {
         Runnable heal = areWitnessesCutOff ? script.isolateSites(D, E) : () -> {};
         RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
                 .setRestoreId(1)
@@ -105,7 +167,7 @@ class PositionScenarioTest {
         long lostPosition = script.commitWrite(A);
         loseFullSites(heal);
 
-        assertThat(script.commitWrite(A)).isGreaterThan(lostPosition);
+        assertThat(script.commitWrite(A)).as("the position after the recovery").isGreaterThan(lostPosition);
     }
 
     @Test

@@ -12,6 +12,7 @@ A lease counts only if it is valid by two clocks, the node's and the sender's. T
 ## Fix
 
 `ClientConnection` ignores the timestamps of a client on the node's machine, so its current reads ask a majority. That includes the client of a backup task.
+Read-only transactions, exact reads, reads of a minimum position and watches were stale too. All of them use a lease only through `CurrentReads`, with the same evidence.
 
 | Sign of one machine | Covers |
 |---|---|

@@ -35,6 +35,10 @@ Each rule closes a case that a simpler design left open. These were found by rea
 - Open transactions retry, watchers read their groups again, and the next backup copies the shard whole.
 - Each jump uses 1 to 2 × 10^12 of the 7 × 10^15 positions that are exact in JSON, so there is room for about 4,800.
 
+[Later changes](rollback_jumps_positions_backwards.md) made this jump the time since the last one, which removed that limit.
+
+A `restore --all` of the cluster's own backup needs no jump: it appends to each log, and a rollback before it has already caused one.
+
 A node's first incarnation requires no jump, since all nodes of a new cluster lack a proof.
 
 ## Tests

@@ -20,12 +20,8 @@ it go on granting each other leases.
 
 **Cost:** the shards pause for one round trip, or for up to 2 s if a peer has just failed. A message that was dropped meanwhile is resent after 0.5 s.
 
-**What remains,** by reasoning. Each needs a reader that is cut off within 2 s of the jump; the rows are right, and only the numbers go back.
-
-- A node that restarts during its wait forgets it.
-- A snapshot read needs no majority, so it can show the new positions while the reader still has a lease from other nodes.
-
-A commit that was evaluated before a jump also keeps its earlier position.
+That left two cases with a reader that is cut off within 2 s of the jump: a node that restarts during its wait forgot it, and a snapshot read needs no majority. Both ended when
+[groups began to apply a jump with an entry](jump_read_precedes_tail_commit.md), which commits only once each reader has it or has lost its leases.
 
 ## Tests
 

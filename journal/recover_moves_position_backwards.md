@@ -21,8 +21,10 @@ No single source knows the lost offset in every case, so there are two.
   surviving log, also with a lagging replica's rows.
 
 One case is left: every survivor missed the restore, and its `min_position` was over 2 × 10^13 above the time of the recovery. That takes a backup of a cluster
-that was itself recovered in the last eight months or has jumped some twenty times, or a `min_position` that a program chose. Closing it would take a change of the shard map for each
+that was itself recovered in the last eight months, or a `min_position` that a program chose. Closing it would take a change of the shard map for each
 restored group, which a caller without an admin certificate may not make.
+Nothing less can: the survivors' state is the same for every `min_position` up to 2^53, and a restore must commit with a majority. The lost positions are refused.
+`PositionScenarioTest.recoveryPassesARestoreFarAboveTheTimeThatNoSurvivorKnows` shows the case, and is expected to fail.
 
 Rejected: adding the time to the offset, instead of raising the offset to it. Clusters start at the time, so the fourth recovery would pass 2^53.
 

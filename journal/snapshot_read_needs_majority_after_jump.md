@@ -17,6 +17,10 @@ The report suggested recording in each replica that it has been current since th
 
 **Cost:** up to 34 bytes of the map for each shard. Four offsets keep a map of 8,192 shards within one row. A position from before more jumps, a recovery or a restore needs a majority, once for each group of a Java client.
 
+## Replaced
+
+Groups now [apply a jump with an entry](jump_read_precedes_tail_commit.md), so positions from both sides of it compare as numbers. The list and its cost are gone.
+
 ## Tests
 
 `JumpScenarioTest.isolatedSiteServesAReadOfAtLeastAPositionFromBeforeTwoJumps`, and `isolatedSiteRefusesAPositionFromBeforeAJumpThatItsReplicaLacks` for the other side.

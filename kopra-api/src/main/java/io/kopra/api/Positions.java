@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The jumps by which a group's positions avoid those of a lost log or of another cluster. */
 public final class Positions {
-    /** The smallest jump: more positions than a group takes in a year at 30,000 commits a second. */
+    /** The smallest jump that does not follow the clock: more positions than a group takes in a year at 30,000 commits a second. */
     public static final long MIN_JUMP = 1_000_000_000_000L;
 
     /** The highest {@code min_position}. A JSON number is exact up to this value. */
@@ -19,7 +19,7 @@ public final class Positions {
     }
 
     /**
-     * Returns what a jump adds to {@link #MIN_JUMP}, so that two jumps from one restored copy reach different positions.
+     * Returns what a jump with a wrong clock adds to {@link #MIN_JUMP}, so that two jumps from one restored copy reach different positions.
      * It is the time in whole seconds, as microseconds, modulo that step.
      */
     public static long chooseExtraJump(long wallMillis) {

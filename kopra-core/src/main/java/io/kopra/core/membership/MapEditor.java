@@ -13,15 +13,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the successor of a shard map. Each shard that it changes gets the new version as its epoch. */
 final class MapEditor {
     private static final long RECOVERY_MARGIN = 20 * Positions.MIN_JUMP;
 
-    /** A map with the most shards must still fit in one row. */
-    private static final int MAX_EARLIER_OFFSET_COUNT = 4;
+    /** The smallest jump, in seconds of a million positions each. */
+    private static final long MIN_JUMP_SECONDS = 2;
+
+    /** Each of five voters may ask for a jump in the same second. A clock that is further behind the last jump is wrong. */
+    private static final long MAX_CLOCK_LAG_SECONDS = 5 * MIN_JUMP_SECONDS;
+
+    /** A smaller value is no Unix time: release 0.2.0 started positions at 0, and a host may boot with its clock at 0. */
+    private static final long MIN_VALID_SECONDS = 1_000_000_000;
+
+    /** 2027-01-01, from which the first jump of such a shard is measured. */
+    private static final long DEFAULT_START_SECONDS = 1_798_761_600;
 
     /** Keeps message sequences, which have the time of a jump above bit 31, below 2^63. */
     private static final long MAX_JUMP_SECONDS = 4_000_000_000L;
@@ -132,13 +140,7 @@ final class MapEditor {
         Shard shard = shards.get(index);
         long wallMicros = TimeUnit.SECONDS.toMicros(TimeUnit.MILLISECONDS.toSeconds(wallMillis));
         long jump = Math.max(0, wallMicros - ClientPositions.computeShardOffset(original, shard)) + RECOVERY_MARGIN;
-        shards.set(
-                index,
-                shard.toBuilder()
-                        .setIsRecovering(true)
-                        .clearEarlierOffsets()
-                        .setPositionOffset(shard.getPositionOffset() + jump)
-                        .build());
+        shards.set(index, addJump(shard, jump).setIsRecovering(true).build());
     }
 
     void setRecoveryMemberId(int memberId) {
@@ -149,40 +151,54 @@ final class MapEditor {
         long jump = Positions.computeJump(positionOffset, minPosition);
         positionOffset += jump;
         if (jump > 0) {
-            // Ends the leases under which a node with an older map would serve the earlier positions.
-            IntStream.range(0, shards.size()).forEach(this::renewEpoch);
+            shards.replaceAll(shard -> addJump(shard, jump).build());
         }
     }
 
     /**
-     * Starts an epoch whose positions no lost history of the shard has used, also if this map was rolled back. They also
-     * pass {@code undoneOffset}, which is from another branch of the map, or 0.
+     * Starts an epoch whose positions pass those of every lost history of the shard, also if this map was rolled back: the
+     * offset advances with the time in microseconds, and no group commits that fast (journal/rollback_jumps_positions_backwards.md).
+     * They also pass {@code undoneOffset}, which is from another branch of the map, or 0.
      */
     void raiseShardOffset(int index, long wallMillis, long undoneOffset) {
         Shard shard = shards.get(index);
-        long offset = ClientPositions.computeShardOffset(original, shard);
         long wallSeconds = Math.min(TimeUnit.MILLISECONDS.toSeconds(wallMillis), MAX_JUMP_SECONDS);
-        // The time since the last jump, or else since the cluster's creation, passes a lost jump from the same map.
-        long startSeconds = shard.getJumpSeconds() > 0
-                ? shard.getJumpSeconds()
-                : TimeUnit.MICROSECONDS.toSeconds(original.getPositionOffset());
-        long extraJump = startSeconds > 0 && startSeconds <= wallSeconds
-                ? TimeUnit.SECONDS.toMicros(wallSeconds - startSeconds)
-                : Positions.chooseExtraJump(wallMillis);
-        List<Long> earlierOffsets = shard.getEarlierOffsetsList();
+        long startSeconds = getOffsetSeconds(shard);
+        long jumpSeconds;
+        long jump;
+        if (wallSeconds >= startSeconds - MAX_CLOCK_LAG_SECONDS) {
+            jumpSeconds = Math.max(startSeconds + MIN_JUMP_SECONDS, wallSeconds);
+            jump = TimeUnit.SECONDS.toMicros(jumpSeconds - startSeconds);
+        } else {
+            jumpSeconds = Math.max(shard.getJumpSeconds() + 1, wallSeconds);
+            jump = Positions.MIN_JUMP + Positions.chooseExtraJump(wallMillis);
+        }
+        if (undoneOffset > 0) {
+            jump += Math.max(0, undoneOffset - ClientPositions.computeShardOffset(original, shard))
+                    + Positions.MIN_JUMP;
+        }
         shards.set(
                 index,
-                shard.toBuilder()
-                        .setEpoch(version)
+                addJump(shard, jump)
                         .setRecoveryCount(shard.getRecoveryCount() + 1)
-                        .setPositionOffset(shard.getPositionOffset() + Math.max(0, undoneOffset - offset) + extraJump)
-                        .setJumpSeconds(Math.max(shard.getJumpSeconds() + 1, wallSeconds))
-                        .clearEarlierOffsets()
-                        .addAllEarlierOffsets(earlierOffsets.subList(
-                                Math.max(0, earlierOffsets.size() + 1 - MAX_EARLIER_OFFSET_COUNT),
-                                earlierOffsets.size()))
-                        .addEarlierOffsets(offset)
+                        .setJumpSeconds(jumpSeconds)
                         .build());
+    }
+
+    /** Returns the Unix time of the shard's last jump, or else of the cluster's creation. */
+    private long getOffsetSeconds(Shard shard) {
+        long seconds = shard.getJumpSeconds() > 0
+                ? shard.getJumpSeconds()
+                : TimeUnit.MICROSECONDS.toSeconds(original.getPositionOffset());
+        return seconds < MIN_VALID_SECONDS ? DEFAULT_START_SECONDS : seconds;
+    }
+
+    /** The new epoch ends the leases under which a node with an older map would serve the earlier positions. */
+    private Shard.Builder addJump(Shard shard, long jump) {
+        return shard.toBuilder()
+                .setEpoch(version)
+                .setBaseOffset(ClientPositions.computeBaseOffset(original, shard))
+                .setJumpOffset(shard.getJumpOffset() + jump);
     }
 
     private Join.Builder createJoin(int site, int formerMemberId) {

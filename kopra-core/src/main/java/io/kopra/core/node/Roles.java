@@ -264,7 +264,16 @@ final class Roles {
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
         forwarder = new Forwarder(runtime, topology, messenger, clocks);
         currentReads = new CurrentReads(
-                runtime, localVoter, messenger, groupMessenger, replicas, replicaLog, leases, replicator, repairer);
+                runtime,
+                localVoter,
+                messenger,
+                groupMessenger,
+                replicas,
+                replicaLog,
+                leases,
+                replicator,
+                repairer,
+                this::submitCall);
         placementPolicy = new PlacementPolicy(runtime, topology, leases);
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         standby = detector.getStandby();

@@ -39,6 +39,7 @@ final class WitnessSkipping {
             // A recovery from a lost majority takes the position offset from them.
             if (!entry.getState().getPlacement().equals(state.getPlacement())
                     || entry.getState().getPositionOffset() != state.getPositionOffset()
+                    || entry.getState().getJumpOffset() != state.getJumpOffset()
                     || entry.getState().getIsDeleted() != state.getIsDeleted()) {
                 return 0;
             }

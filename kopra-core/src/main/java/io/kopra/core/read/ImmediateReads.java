@@ -103,7 +103,7 @@ final class ImmediateReads {
         if (voters == null) {
             return false;
         }
-        long shardOffset = ClientPositions.computeShardOffset(topology.getShardMap(), voters.getRecord());
+        long shardOffset = ClientPositions.computeBaseOffset(topology.getShardMap(), voters.getRecord());
         Replica replica = replicas.findHeapReplica(read.getGroupId());
         if (replica != null) {
             CachedRows.Source source = CachedRows.Source.fromReplica(

@@ -13,7 +13,6 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.model.Ballots;
-import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.paxos.LeaderChoice;
@@ -87,7 +86,7 @@ public final class ReadService {
         ReadRequest read = call.getRequest().getRead();
         Consistency consistency = read.getConsistency();
         boolean hasPosition = consistency == Consistency.AT_LEAST || consistency == Consistency.EXACT;
-        boolean isReached = hasPosition && hasReachedPosition(replica, read.getPosition());
+        boolean isReached = hasPosition && hasReachedPosition(replica, read);
         if (consistency == Consistency.PINNED) {
             servePinnedRead(voters, createJob(call));
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
@@ -107,17 +106,17 @@ public final class ReadService {
         }
     }
 
-    /** A position from before a jump compares with this replica's log only if the map still has its offset. */
-    private boolean hasReachedPosition(Replica replica, long position) {
+    /** Positions have the order of the log, except those from before the base offset or a restore from another cluster. */
+    private boolean hasReachedPosition(Replica replica, ReadRequest read) {
+        long position = read.getPosition();
+        if (read.getConsistency() == Consistency.EXACT && localVoter.lacksJump(replica)) {
+            return false;
+        }
         return position == 0
-                || isCommittedUnderOffset(replica, position, localVoter.getShardOffset(replica))
-                || topology.getShardMap().getShards(replica.getShard()).getEarlierOffsetsList().stream()
-                        .anyMatch(shardOffset -> isCommittedUnderOffset(replica, position, shardOffset));
-    }
-
-    private static boolean isCommittedUnderOffset(Replica replica, long position, long shardOffset) {
-        long offset = ClientPositions.computeOffset(shardOffset, replica.getState());
-        return position > offset && position <= offset + replica.getCommitPosition();
+                || (position
+                                > localVoter.getShardOffset(replica)
+                                        + replica.getState().getPositionOffset()
+                        && position <= localVoter.getClientPosition(replica));
     }
 
     private void serveCurrentRead(Replica replica, VoterSet voters, PendingCall call) {

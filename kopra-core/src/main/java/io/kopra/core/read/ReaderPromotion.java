@@ -81,13 +81,17 @@ public final class ReaderPromotion {
         }
     }
 
+    static Call createRefresh(String groupId) {
+        return Call.newBuilder()
+                .setRequest(Request.newBuilder().setGroupId(groupId))
+                .setPlacementRefresh(PlacementRefresh.getDefaultInstance())
+                .build();
+    }
+
     private void refreshPlacement(Replica replica) {
         String groupId = replica.getGroupId();
         if (refreshingGroupIds.size() < MAX_REFRESHES_IN_FLIGHT && refreshingGroupIds.add(groupId)) {
-            Call call = Call.newBuilder()
-                    .setRequest(Request.newBuilder().setGroupId(groupId))
-                    .setPlacementRefresh(PlacementRefresh.getDefaultInstance())
-                    .build();
+            Call call = createRefresh(groupId);
             runtime.timers().scheduleAfter(0, () -> submitter.accept(call, _ -> refreshingGroupIds.remove(groupId)));
         }
     }

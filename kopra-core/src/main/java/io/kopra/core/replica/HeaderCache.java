@@ -27,12 +27,13 @@ final class HeaderCache {
     /** 0 unless the header is that of an {@link IdleGroup}. */
     private static final int POSITION_FIELD = 0;
 
-    private static final int PLACEMENT_FIELD = 8;
-    private static final int BALLOT_SITE_FIELD = 12;
-    private static final int ALTERNATE_ROWS_FIELD = 13;
-    private static final int HEADER_LENGTH_FIELD = 14;
-    private static final int ID_LENGTH_FIELD = 15;
-    private static final int ID_FIELD = 16;
+    private static final int JUMP_OFFSET_FIELD = 8;
+    private static final int PLACEMENT_FIELD = 16;
+    private static final int BALLOT_SITE_FIELD = 20;
+    private static final int ALTERNATE_ROWS_FIELD = 21;
+    private static final int HEADER_LENGTH_FIELD = 22;
+    private static final int ID_LENGTH_FIELD = 23;
+    private static final int ID_FIELD = 24;
 
     private static final int MAX_SLOTS_PER_HEADER = 4;
     private static final int MAX_HEADER_BYTES = 255;
@@ -114,6 +115,7 @@ final class HeaderCache {
                 ? null
                 : new IdleGroup(
                         position,
+                        chunk.getLong(offset + JUMP_OFFSET_FIELD),
                         decodePlacement(chunk.getInt(offset + PLACEMENT_FIELD)),
                         chunk.get(offset + BALLOT_SITE_FIELD),
                         chunk.get(offset + ALTERNATE_ROWS_FIELD) != 0);
@@ -186,6 +188,7 @@ final class HeaderCache {
                 isIdle ? ClientPositions.computePosition(replica.getCommitPosition(), 0, replica.getState()) : 0;
         ByteBuffer.wrap(content)
                 .putLong(POSITION_FIELD, position)
+                .putLong(JUMP_OFFSET_FIELD, replica.getState().getJumpOffset())
                 .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
                 .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
                 .put(ALTERNATE_ROWS_FIELD, (byte) (replica.getState().getUsesAlternateRows() ? 1 : 0))

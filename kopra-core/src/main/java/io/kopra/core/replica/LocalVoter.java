@@ -1,10 +1,12 @@
 package io.kopra.core.replica;
 
+import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.GroupState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +26,31 @@ public record LocalVoter(Topology topology, ShardTerms terms, int incarnation) {
         return Objects.requireNonNull(findVoters(replica));
     }
 
-    /** See {@link ClientPositions#computeShardOffset}. */
+    /** See {@link ClientPositions#computeBaseOffset}. */
     public long getShardOffset(Replica replica) {
-        return ClientPositions.computeShardOffset(topology.getShardMap(), replica.getShard());
+        return ClientPositions.computeBaseOffset(topology.getShardMap(), getShard(replica));
     }
 
-    /** Returns what turns the replica's log positions into client positions. */
+    /** Returns what turns the replica's log positions into client positions. An empty group has the shard's latest. */
     public long getPositionOffset(Replica replica) {
-        return ClientPositions.computeOffset(getShardOffset(replica), replica.getState());
+        return replica.getCommitPosition() == 0
+                ? ClientPositions.computeShardOffset(topology.getShardMap(), replica.getShard())
+                : ClientPositions.computeOffset(getShardOffset(replica), replica.getState());
+    }
+
+    /** Returns whether the replica's position is from before its shard's latest jump, and so may also be a lost one. */
+    public boolean lacksJump(Replica replica) {
+        return replica.getCommitPosition() > 0
+                && replica.getState().getJumpOffset() < getShard(replica).getJumpOffset();
+    }
+
+    /** Returns {@code state}, which is at the end of the replica's log, with the latest jump of its shard. */
+    public GroupState applyJump(Replica replica, GroupState state) {
+        return ClientPositions.applyJump(state, replica.getLastPosition(), getShard(replica));
+    }
+
+    private Shard getShard(Replica replica) {
+        return topology.getShardMap().getShards(replica.getShard());
     }
 
     /** Returns the replica's commit position as requests and responses name it. */

@@ -8,7 +8,7 @@ import io.kopra.core.proto.GroupState;
  * The end of a group's log, against which a write is evaluated.
  *
  * @param logPosition the last position; an appended entry takes the next one
- * @param shardOffset see {@link ClientPositions#computeShardOffset}
+ * @param shardOffset see {@link ClientPositions#computeBaseOffset}
  * @param rows every row space at {@code logPosition}
  */
 public record EvaluationContext(
@@ -28,10 +28,6 @@ public record EvaluationContext(
     /** Returns {@code logPosition} as requests, responses and procedures name it. */
     public long getClientPosition() {
         return ClientPositions.computePosition(logPosition, shardOffset, state);
-    }
-
-    long computeOffset() {
-        return ClientPositions.computeOffset(shardOffset, state);
     }
 
     /** Returns the context after an entry with {@code nextState}, whose effects {@code rows} already has. */

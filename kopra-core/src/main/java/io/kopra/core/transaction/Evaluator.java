@@ -165,7 +165,7 @@ public final class Evaluator {
         }
         if (commit.hasBasePosition() && commit.getBasePosition() < context.getClientPosition()) {
             // No other copy can commit either, so even a resend needs no record.
-            return refuseStaleCommit(commit, context, refusal == null ? createStaleError(commit, context) : refusal);
+            return createAnswer(context, refusal == null ? createStaleError(commit, context) : refusal);
         }
         if (refusal == null && commit.getBasePosition() > context.getClientPosition()) {
             refusal = createStaleError(commit, context);
@@ -211,20 +211,6 @@ public final class Evaluator {
     /** Returns whether another copy may still arrive, which must find this copy's outcome instead of executing. */
     private static boolean mayHaveOtherCopy(CommitRequest commit) {
         return commit.getIsResend() || new TransactionId(commit.getTransactionId()).isNamed();
-    }
-
-    private static Evaluation refuseStaleCommit(CommitRequest commit, EvaluationContext context, RequestError error) {
-        if (!mayHaveOtherCopy(commit)
-                || commit.getBasePosition() == 0
-                || commit.getBasePosition() > context.computeOffset()) {
-            return createAnswer(context, error);
-        }
-        // A leader with an older shard map would accept another copy. This entry gives the map to a majority first.
-        EntryBuilder entry = new EntryBuilder(context);
-        return entry.buildAppend(Response.newBuilder()
-                .setPosition(entry.getPosition())
-                .setError(error)
-                .build());
     }
 
     private static Evaluation continueDeletion(EvaluationContext context, Response firstResponse) {

@@ -73,7 +73,8 @@ public final class WatchService {
         }
         WatchRequest request = call.getRequest().getWatch();
         long position = localVoter.getClientPosition(replica);
-        if (request.getIsPositionsOnly() && request.getAfterPosition() <= position) {
+        boolean lacksJump = localVoter.lacksJump(replica);
+        if (request.getIsPositionsOnly() && request.getAfterPosition() <= position && !lacksJump) {
             startWatch(replica, voters, call);
             return;
         }
@@ -83,6 +84,7 @@ public final class WatchService {
             limitConfirmationTime(
                     call,
                     request.getAfterPosition() == position
+                            && !lacksJump
                             && !isBehind(replica, replica.getCommitPosition())
                             && leases.hasProcessedLists(voters));
         }
@@ -131,7 +133,9 @@ public final class WatchService {
                     deadlineNanos, runtime.getNowNanos() + runtime.intervals().leaseNanos());
             onResponse = requireProgress(afterPosition, onResponse);
         }
-        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(offset + 1, position, replica.getHistoryOffset());
+        // With a jump_log_position, offset + 1 may be the position of any entry before the jump.
+        long firstPosition = replica.getState().getJumpLogPosition() == 0 ? offset + 1 : 1;
+        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(firstPosition, position, replica.getHistoryOffset());
         registry.addWatch(replica.getGroupId(), request, logEnd, deadlineNanos, onResponse);
         repairIfBehind(replica);
     }

@@ -221,6 +221,7 @@ public final class WritePipeline {
             awaitPermit(replica, queue, permit);
             return;
         }
+        proposeJumpIfNeeded(replica, voters);
         List<EvaluationJob.Input> inputs = new ArrayList<>(Math.min(queue.waitingCalls.size(), MAX_CALLS_PER_JOB));
         Placement placement = takeInputs(replica, voters, queue, permit.isHeld(), inputs);
         if (inputs.isEmpty()) {
@@ -242,6 +243,23 @@ public final class WritePipeline {
         queue.job = job;
         queue.grantedPermit = null;
         submitJob(replica, job);
+    }
+
+    /** A jump takes an entry of its own, so that every write is evaluated at a position that the log has. */
+    private void proposeJumpIfNeeded(Replica replica, VoterSet voters) {
+        if (replica.getLastPosition() > 0
+                && replica.getStateAt(replica.getLastPosition()).getJumpOffset()
+                        < voters.getRecord().getJumpOffset()) {
+            proposeEmptyEntry(replica, policy.choosePlacement(replica, voters));
+        }
+    }
+
+    private void proposeEmptyEntry(Replica replica, Placement placement) {
+        replicator.proposeEntries(
+                replica,
+                List.of(Entry.newBuilder()
+                        .setState(createState(replica, placement))
+                        .build()));
     }
 
     private void awaitPermit(Replica replica, WriteQueue queue, JobQueue.Permit permit) {
@@ -352,11 +370,7 @@ public final class WritePipeline {
         Placement placement = policy.choosePlacement(replica, voters);
         boolean isChanged = !placement.equals(replica.getLatestPlacement());
         if (isChanged) {
-            replicator.proposeEntries(
-                    replica,
-                    List.of(Entry.newBuilder()
-                            .setState(createState(replica, placement))
-                            .build()));
+            proposeEmptyEntry(replica, placement);
         }
         queue.replies.add(new WriteQueue.Reply(call, Response.getDefaultInstance(), replica.getLastPosition(), true));
         replicas.markChanged(replica);
@@ -364,7 +378,7 @@ public final class WritePipeline {
 
     private GroupState createState(Replica replica, Placement placement) {
         GroupState state = BackupCuts.adoptBackupState(
-                replica.getStateAt(replica.getLastPosition()),
+                localVoter.applyJump(replica, replica.getStateAt(replica.getLastPosition())),
                 replica.getLastPosition(),
                 topology.getShardMap().getBackup());
         Shard shard = topology.getShardMap().getShards(replica.getShard());

@@ -11,6 +11,8 @@ import io.kopra.junit.KnownBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MapEditorTest {
     private static final long WALL_MILLIS = 1_800_000_000_000L;
@@ -43,14 +45,68 @@ class MapEditorTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 1_000})
+    void jumpPassesAnyNumberOfLostJumps(int lostJumpCount) {
+        ShardMap lostMap = SHARD_MAP;
+        for (int index = 0; index < lostJumpCount; index++) {
+            lostMap = applyJump(lostMap, WALL_MILLIS + index * 60_000L, 0);
+        }
+
+        assertThat(computeOffsetAfterJump(WALL_MILLIS + lostJumpCount * 60_000L))
+                .as("the offset after the restore")
+                .isEqualTo(computeOffset(lostMap) + 60_000_000);
+    }
+
     @Test
     @KnownBug(name = "rollback_jumps_positions_backwards", failure = "the offset after the restore")
-    void jumpPassesTwoLostJumps() {
-        ShardMap lostMap = applyJump(applyJump(SHARD_MAP, WALL_MILLIS, 0), WALL_MILLIS + 60_000, 0);
+    void jumpPassesALostRecovery() {
+        MapEditor editor = new MapEditor(SHARD_MAP);
+        editor.startRecovery(1, WALL_MILLIS);
 
-        assertThat(computeOffsetAfterJump(WALL_MILLIS + 120_000))
+        assertThat(computeOffsetAfterJump(WALL_MILLIS + 60_000))
                 .as("the offset after the restore")
-                .isGreaterThan(computeOffset(lostMap));
+                .isGreaterThan(computeOffset(editor.buildMap()));
+    }
+
+    @Test
+    void jumpsInOneSecondAdvanceByTwoMillionPositionsUntilTheClockIsTooFarBehind() {
+        ShardMap shardMap = applyJump(SHARD_MAP, WALL_MILLIS, 0);
+        long firstOffset = computeOffset(shardMap);
+        for (int count = 1; count <= 6; count++) {
+            shardMap = applyJump(shardMap, WALL_MILLIS, 0);
+            assertThat(computeOffset(shardMap)).isEqualTo(firstOffset + count * 2_000_000L);
+        }
+
+        assertThat(computeOffset(applyJump(shardMap, WALL_MILLIS, 0))).isGreaterThan(firstOffset + Positions.MIN_JUMP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, WALL_MILLIS - 60_000})
+    void jumpWithAClockThatHasGoneBackIsLarge(long wallMillis) {
+        ShardMap shardMap = applyJump(SHARD_MAP, WALL_MILLIS, 0);
+
+        assertThat(computeOffset(applyJump(shardMap, wallMillis, 0)))
+                .isGreaterThanOrEqualTo(computeOffset(shardMap) + Positions.MIN_JUMP);
+    }
+
+    @Test
+    void jumpsKeepThePositionsThatAnEarlierReleaseHasReported() {
+        ShardMap earlierMap = SHARD_MAP.toBuilder()
+                .setPositionOffset(1_000)
+                .setShards(
+                        1,
+                        SHARD_MAP.getShards(1).toBuilder().setRecoveryCount(2).setPositionOffset(7_000_000))
+                .build();
+        MapEditor editor = new MapEditor(applyJump(earlierMap, WALL_MILLIS, 0));
+        editor.raisePositionOffset(Positions.chooseRestorePosition(WALL_MILLIS, 0));
+        editor.startRecovery(1, WALL_MILLIS);
+        ShardMap shardMap = editor.buildMap();
+
+        assertThat(ClientPositions.computeBaseOffset(shardMap, shardMap.getShards(1)))
+                .isEqualTo(2_000_007_001_000L);
+        assertThat(ClientPositions.computeBaseOffset(shardMap, shardMap.getShards(0)))
+                .isEqualTo(1_000);
     }
 
     @Test
@@ -62,16 +118,15 @@ class MapEditorTest {
     }
 
     @Test
-    void dailyJumpsForTenYearsKeepPositionsExactAndTheMapBounded() {
+    void hourlyJumpsForTenYearsKeepPositionsExact() {
         ShardMap shardMap = SHARD_MAP.toBuilder()
                 .setPositionOffset(Positions.chooseInitialOffset(WALL_MILLIS))
                 .build();
-        for (int days = 0; days < 3_650; days++) {
-            shardMap = applyJump(shardMap, WALL_MILLIS + days * DAY_MILLIS, 0);
+        for (int hours = 0; hours < 87_600; hours++) {
+            shardMap = applyJump(shardMap, WALL_MILLIS + hours * DAY_MILLIS / 24, 0);
         }
 
         assertThat(computeOffset(shardMap)).isLessThan(Positions.MAX_MIN_POSITION);
-        assertThat(shardMap.getShards(1).getEarlierOffsetsList()).hasSize(4);
     }
 
     private static long computeOffsetAfterJump(long wallMillis) {

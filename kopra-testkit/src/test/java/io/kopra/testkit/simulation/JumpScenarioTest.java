@@ -21,7 +21,6 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -158,7 +157,7 @@ class JumpScenarioTest {
         Response response = readAtLeast(A, position);
 
         assertThat(response.hasError()).isFalse();
-        assertThat(response.getPosition()).isGreaterThan(2 * Positions.MIN_JUMP);
+        assertThat(response.getPosition()).isEqualTo(position);
     }
 
     @Test
@@ -176,7 +175,6 @@ class JumpScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "jump_read_precedes_tail_commit", failure = "the position of a commit that the read lacks")
     void commitAcrossAJumpHasAHigherPositionThanAReadThatLacksIt() {
         Runnable heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
         PendingResponse write = script.execute(A, script.createWrite(GROUP_ID));
@@ -194,6 +192,141 @@ class JumpScenarioTest {
         assertThat(script.awaitSuccesses(List.of(write)).getFirst().getPosition())
                 .as("the position of a commit that the read lacks")
                 .isGreaterThan(snapshot.getPosition());
+    }
+
+    @Test
+    void tailOfADeposedLeaderCannotCommitAfterACurrentReadWithTheJump() {
+        Runnable healMessages =
+                script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
+        Request write = script.createWrite(GROUP_ID);
+        script.submit(A, write);
+        script.runFor(ROUND_TRIP_NANOS);
+        Runnable restart = script.getMachine(A).killProcess();
+        healMessages.run();
+        script.runFor(2 * LEASE_NANOS);
+        script.changeMembership(B, MembershipChange.newBuilder().setMinPosition(1));
+        Response read = script.awaitSuccesses(List.of(script.execute(B, script.createRead(GROUP_ID))))
+                .getFirst();
+        assertThat(Ledger.decodeCount(read)).isZero();
+        assertThat(read.getPosition()).isGreaterThan(Positions.MIN_JUMP);
+
+        restart.run();
+        stopSites(List.of(B, C));
+        script.runFor(2 * LEASE_NANOS);
+        Request.Builder resend = write.toBuilder();
+        resend.getCommitBuilder().setIsResend(true);
+
+        assertThat(script.awaitSuccesses(List.of(script.execute(A, resend.build())))
+                        .getFirst()
+                        .getPosition())
+                .isGreaterThan(read.getPosition());
+    }
+
+    @Test
+    void snapshotOfALaggingReplicaIsBelowACommitFromBeforeTheJump() {
+        script.dropMessages(message ->
+                message.receiverSite() == C && message.body().groupId().equals(GROUP_ID));
+        long position = script.commitWrite(A);
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runFor(LEASE_NANOS / 4);
+
+        assertThat(readSnapshot(C).getPosition()).isLessThan(position);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isolatedReaderIsNotBehindASnapshotAtAnotherSite(boolean restartsSite) {
+        script.makeReader(GROUP_ID, B);
+        script.isolateSites(B);
+        script.getMachine(A)
+                .changeMembership(
+                        MembershipChange.newBuilder().setMinPosition(1).build(), _ -> {});
+        script.runUntil(() -> script.cluster.getMembership().getLatestMap().getPositionOffset() > 0);
+        script.runFor(ROUND_TRIP_NANOS);
+        if (restartsSite) {
+            script.getMachine(C).killProcess().run();
+            script.runUntil(() -> isRunning(C));
+        }
+
+        // The checker reports a current read that is behind any earlier response.
+        long initialReadCount = script.getCounter(B, "local_reads");
+        for (long endNanos = script.getNowNanos() + 2 * LEASE_NANOS; script.getNowNanos() < endNanos; ) {
+            script.submit(C, createSnapshotRead());
+            script.submit(B, script.createRead(GROUP_ID));
+            script.runFor(ROUND_TRIP_NANOS / 3);
+        }
+
+        assertThat(script.getCounter(B, "local_reads")).isGreaterThan(initialReadCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, C, E})
+    void firstCurrentReadAfterAJumpGivesABasePosition(int site) {
+        rebootAllSites();
+        assertThat(readSnapshot(A).getPosition()).isEqualTo(1);
+
+        long position = script.awaitSuccesses(List.of(script.submit(site, script.createRead(GROUP_ID))))
+                .getFirst()
+                .getPosition();
+
+        Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
+        write.getCommitBuilder().setBasePosition(position);
+        assertThat(position).isGreaterThan(Positions.MIN_JUMP);
+        assertThat(script.execute(site, write.build()).awaitResponse().getPosition())
+                .isEqualTo(position + 1);
+        assertThat(script.readCount(GROUP_ID, site)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"write", "exact read", "watch", "watch of positions"})
+    void firstRequestAfterAJumpDoesNotAcceptTheLastPositionBeforeIt(String kind) {
+        rebootAllSites();
+        Request.Builder request = script.createRequest(GROUP_ID);
+        switch (kind) {
+            case "write" ->
+                request.setCommit(
+                        script.createWrite(GROUP_ID).getCommit().toBuilder().setBasePosition(1));
+            case "exact read" ->
+                request.setRead(Ledger.createRead(Consistency.EXACT).setPosition(1));
+            default -> request.getWatchBuilder().setAfterPosition(1).setIsPositionsOnly(!kind.equals("watch"));
+        }
+        // The checker takes a watch of positions for one of changes.
+        script.cluster.removeObserver(script.testbed.checker());
+
+        Response response = script.submit(A, request.build()).awaitResponse();
+
+        switch (kind) {
+            case "watch" -> assertThat(response.getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+            case "watch of positions" -> assertThat(response.getPosition()).isGreaterThan(Positions.MIN_JUMP);
+            default -> assertThat(response.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
+        }
+    }
+
+    @Test
+    void positionsPassThoseOfSeveralLostJumps() {
+        List<Runnable> restarts = stopSites(ALL_SITES);
+        List<MachineData.Backup> backups = createBackups(ALL_SITES);
+        restarts.forEach(Runnable::run);
+        for (int rebootCount = 0; rebootCount < 3; rebootCount++) {
+            rebootAllSites();
+        }
+        long lostPosition = commitLostWrites();
+
+        restoreBackups(ALL_SITES, backups, false);
+
+        assertThat(script.commitWrite(A)).isGreaterThan(lostPosition);
+        assertRefusesPosition(A, lostPosition);
+    }
+
+    private Request createSnapshotRead() {
+        return script.createRequest(GROUP_ID)
+                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
+                .build();
+    }
+
+    private Response readSnapshot(int site) {
+        return script.awaitSuccesses(List.of(script.submit(site, createSnapshotRead())))
+                .getFirst();
     }
 
     private Response readAtLeast(int site, long position) {

@@ -219,7 +219,7 @@ final class CopyPage {
                         .setHasRows(replica.hasRows())
                         .setRequestsRows(mustHoldRows(group));
                 if (mustGiveUpRows(group)) {
-                    pulledGroup.setLostState(replica.getState());
+                    pulledGroup.setLostState(localVoter.applyJump(replica, replica.getState()));
                 }
                 pulled.add(pulledGroup.build());
             }
@@ -245,7 +245,7 @@ final class CopyPage {
         if (replica.getStablePosition() < replica.getLastPosition()
                 || (replica.getStablePosition() <= listedPosition && mayHoldEffects(group))) {
             // A restore in the tail may have been acknowledged, and positions must stay above it.
-            GroupState.Builder state = replica.getState().toBuilder()
+            GroupState.Builder state = localVoter.applyJump(replica, replica.getState()).toBuilder()
                     .setPositionOffset(
                             replica.getStateAt(replica.getLastPosition()).getPositionOffset());
             Skip.Builder skip = Skip.newBuilder()
@@ -361,7 +361,8 @@ final class CopyPage {
         // A group that lacks rows and is not lost gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {
             runtime.countEvent(EventCounts.Event.EMPTIED_GROUPS);
-            GroupState.Builder state = replica.getState().toBuilder()
+            // The rows change without an entry, so the position must change with them.
+            GroupState.Builder state = localVoter.applyJump(replica, replica.getState()).toBuilder()
                     .clearOutboxMessageCount()
                     .clearFirstOutboxPosition()
                     .clearLastOutboxPosition()

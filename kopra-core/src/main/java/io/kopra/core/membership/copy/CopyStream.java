@@ -167,7 +167,9 @@ final class CopyStream implements AutoCloseable {
                     // Other members have decided by the latest placement whether they hold rows.
                     record.getInstalledStateBuilder()
                             .setPlacement(receiver.getLostState().getPlacement())
-                            .setPositionOffset(receiver.getLostState().getPositionOffset());
+                            .setPositionOffset(receiver.getLostState().getPositionOffset())
+                            .setJumpOffset(receiver.getLostState().getJumpOffset())
+                            .setJumpLogPosition(receiver.getLostState().getJumpLogPosition());
                 }
             }
             return nextRowKey.isEmpty();

@@ -37,9 +37,14 @@ import java.util.function.Predicate;
 /** Routes everything that leaves a node to the checks of its group. */
 public final class SafetyChecker implements ClusterObserver, SimulatedClient.OutcomeListener {
     private record GroupChecks(
-            ConsensusChecker consensus, GroupHistory history, ResponseChecker responses, DataOrderChecker dataOrder) {}
+            ConsensusChecker consensus,
+            GroupHistory history,
+            ResponseChecker responses,
+            DataOrderChecker dataOrder,
+            PositionOrderChecker positionOrder) {}
 
-    private record PendingCall(Machine machine, Request request, long floorPosition, long floorCount) {}
+    private record PendingCall(
+            Machine machine, Request request, long floorPosition, long floorCount, long floorClientPosition) {}
 
     private final List<ShardEpochs> epochsByShard;
     private final GrantTracker grantTracker;
@@ -156,7 +161,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                         machine,
                         request,
                         checks.responses.recordRequest(request),
-                        checks.dataOrder.recordRequest(request)));
+                        checks.dataOrder.recordRequest(request),
+                        checks.positionOrder.getHighestPosition()));
     }
 
     @Override
@@ -174,6 +180,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             checks.responses.checkResponse(pending.request, pending.floorPosition, logResponse);
             checks.dataOrder.checkResponse(pending.request, pending.floorCount, logResponse);
         }
+        checks.positionOrder.checkResponse(request, pending.floorClientPosition, response);
     }
 
     @Override
@@ -274,7 +281,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     consensus,
                     history,
                     new ResponseChecker(groupId, consensus, history, registry),
-                    new DataOrderChecker(groupId));
+                    new DataOrderChecker(groupId),
+                    new PositionOrderChecker(groupId));
         });
     }
 }

@@ -20,8 +20,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +45,16 @@ public final class MappedDiskProof implements DiskProof {
     private static final int CONTAINER_ID_INDEX = 2;
     private static final int FIELD_COUNT = 3;
 
+    /** A directory that is absent may only have moved, so its proof is kept until it is one of too many. Each takes a page. */
+    private static final int MAX_ORPHAN_COUNT = 1_024;
+
     private interface LinkFilter {
         boolean matchesLink(Path link) throws IOException;
     }
 
     private final Path dataDirectory;
     private final String containerName;
+    private final int maxOrphanCount;
 
     /** A copy of the file until this process records a sync, and from then on its own mapped file. */
     private MemorySegment memory = MemorySegment.ofArray(new long[FIELD_COUNT]);
@@ -55,7 +63,8 @@ public final class MappedDiskProof implements DiskProof {
     private @Nullable Path pendingLink;
 
     /** {@code containerName} tells apart the processes of a host to which one path names different directories. */
-    MappedDiskProof(Path dataDirectory, String containerName) {
+    MappedDiskProof(Path dataDirectory, String containerName, int maxOrphanCount) {
+        this.maxOrphanCount = maxOrphanCount;
         this.dataDirectory = dataDirectory;
         this.containerName = containerName;
     }
@@ -64,7 +73,9 @@ public final class MappedDiskProof implements DiskProof {
     static DiskProof openProof(Path dataDirectory) {
         try {
             return new MappedDiskProof(
-                    dataDirectory, Files.readString(HOST_NAME_FILE) + Files.readSymbolicLink(MOUNT_NAMESPACE_LINK));
+                    dataDirectory,
+                    Files.readString(HOST_NAME_FILE) + Files.readSymbolicLink(MOUNT_NAMESPACE_LINK),
+                    MAX_ORPHAN_COUNT);
         } catch (IOException e) {
             logFailure(e);
             return new HeapDiskProof();
@@ -74,7 +85,7 @@ public final class MappedDiskProof implements DiskProof {
     /** Deletes the proof of a stopped node, as a reboot of its host does. */
     public static void deleteProof(Path dataDirectory) throws IOException {
         Path target = dataDirectory.toRealPath();
-        deleteProofs(link -> Files.readSymbolicLink(link).equals(target));
+        deleteProofs(link -> Files.readSymbolicLink(link).equals(target), 0);
     }
 
     @Override
@@ -125,9 +136,10 @@ public final class MappedDiskProof implements DiskProof {
             Files.deleteIfExists(link);
             Files.move(newFile, resolveFile(link), StandardCopyOption.ATOMIC_MOVE);
             Files.createSymbolicLink(link, dataDirectory.toRealPath());
-            // Frees the proofs of deleted data directories.
-            deleteProofs(other -> Files.notExists(Files.readSymbolicLink(other))
-                    && readFile(other).getAtIndex(ValueLayout.JAVA_LONG, CONTAINER_ID_INDEX) == containerId);
+            deleteProofs(
+                    other -> Files.notExists(Files.readSymbolicLink(other))
+                            && readFile(other).getAtIndex(ValueLayout.JAVA_LONG, CONTAINER_ID_INDEX) == containerId,
+                    maxOrphanCount);
         } catch (IOException e) {
             logFailure(e);
             try {
@@ -165,17 +177,27 @@ public final class MappedDiskProof implements DiskProof {
         return link.resolveSibling(link.getFileName() + PROOF_SUFFIX);
     }
 
-    private static void deleteProofs(LinkFilter filter) throws IOException {
+    /** Deletes the proofs that match {@code filter}, except the {@code keptCount} whose nodes have started last. */
+    private static void deleteProofs(LinkFilter filter, int keptCount) throws IOException {
+        Map<Path, FileTime> startTimesByLink = new HashMap<>();
         try (DirectoryStream<Path> links = Files.newDirectoryStream(createDirectory(), Files::isSymbolicLink)) {
             for (Path link : links) {
                 try {
                     if (filter.matchesLink(link)) {
-                        deleteFiles(link);
+                        startTimesByLink.put(link, Files.getLastModifiedTime(link, LinkOption.NOFOLLOW_LINKS));
                     }
                 } catch (NoSuchFileException _) {
                     // Another node of this host has deleted the link.
                 }
             }
+        }
+        List<Path> deletedLinks = startTimesByLink.entrySet().stream()
+                .sorted(Map.Entry.<Path, FileTime>comparingByValue().reversed())
+                .skip(keptCount)
+                .map(Map.Entry::getKey)
+                .toList();
+        for (Path link : deletedLinks) {
+            deleteFiles(link);
         }
     }
 

@@ -72,11 +72,22 @@ class MappedDiskProofTest {
         recordSyncInContainer(deletedDirectory, 1, clusterId);
         Files.delete(deletedDirectory);
 
-        openProof(otherDirectory, 2).recordSync(9, 5);
+        recordSyncInContainer(otherDirectory, 2, "other-" + clusterId);
         assertProof(openProof(dataDirectory, 1), 7, 100);
 
         recordSyncInContainer(otherDirectory, 2, clusterId);
         assertThat(openProof(dataDirectory, 1).getRunId()).isZero();
+    }
+
+    @Test
+    void startOfAnotherNodeKeepsTheProofOfAMovedDirectory() throws IOException {
+        Path formerDirectory = Files.createDirectory(dataDirectory.resolve("data"));
+        openProof(formerDirectory, 1).recordSync(7, 100);
+        Path movedDirectory = Files.move(formerDirectory, dataDirectory.resolve("moved"));
+
+        openProof(otherDirectory, 2).recordSync(9, 5);
+
+        assertProof(openProof(movedDirectory, 1), 7, 100);
     }
 
     private DiskProof openProof(Path directory, int memberId) {
@@ -86,7 +97,7 @@ class MappedDiskProofTest {
     }
 
     private void recordSyncInContainer(Path directory, int memberId, String containerName) {
-        DiskProof proof = new MappedDiskProof(directory, containerName);
+        DiskProof proof = new MappedDiskProof(directory, containerName, 0);
         proof.selectMember(clusterId, memberId, ADDRESS);
         proof.recordSync(7, 100);
     }

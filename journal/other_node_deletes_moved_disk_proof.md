@@ -14,3 +14,6 @@ An age would need a clock, and a node can be down for any time.
 **Cost.** Up to 4 MiB in `/dev/shm` on such a host.
 
 **Test.** `MappedDiskProofTest.startOfAnotherNodeKeepsTheProofOfAMovedDirectory`.
+
+The first rerun of the script still failed, on a host where nodes of the earlier build were starting, and those still delete the proof. In a mount namespace of its own, which
+they leave alone, it passed twice, and failed on the earlier build.

@@ -16,6 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Lists the groups of a partition. A voter lacks what was committed while it was down, so the lists of a majority are
@@ -36,11 +38,15 @@ record PartitionLister(ClusterControl control) {
                 Map<String, ListedGroup> groups = new TreeMap<>();
                 for (int shard = partition.firstShard(); shard < partition.endShard(); ) {
                     ShardRange range = findRangeWithSameVoters(shardMap, shard, partition.endShard());
-                    ListGroupsRequest request = template.toBuilder()
-                            .setIncludesDeleted(true)
-                            .setShards(range)
-                            .build();
-                    listAtMajority(shardMap, request)
+                    ShardMap listedMap = shardMap;
+                    listRange(
+                                    range,
+                                    shards -> listAtMajority(
+                                            listedMap,
+                                            template.toBuilder()
+                                                    .setIncludesDeleted(true)
+                                                    .setShards(shards)
+                                                    .build()))
                             .forEach(group -> groups.merge(group.getGroupId(), group, PartitionLister::mergeGroups));
                     shard = range.getEndShard();
                 }
@@ -54,6 +60,24 @@ record PartitionLister(ClusterControl control) {
             }
             ConcurrentTasks.sleepFor(ClusterControl.RETRY_DELAY);
         }
+    }
+
+    /** A node refuses a whole range unless it votes in each shard, and the shards may each have another majority. */
+    static List<ListedGroup> listRange(ShardRange range, Function<ShardRange, List<ListedGroup>> majorityLister) {
+        try {
+            return majorityLister.apply(range);
+        } catch (KopraException exception) {
+            if (exception.getCode() != ErrorCode.NO_MAJORITY || range.getEndShard() - range.getFirstShard() == 1) {
+                throw exception;
+            }
+        }
+        return IntStream.range(range.getFirstShard(), range.getEndShard())
+                .mapToObj(shard -> range.toBuilder()
+                        .setFirstShard(shard)
+                        .setEndShard(shard + 1)
+                        .build())
+                .flatMap(shards -> majorityLister.apply(shards).stream())
+                .toList();
     }
 
     private static ShardRange findRangeWithSameVoters(ShardMap shardMap, int firstShard, int maxEndShard) {

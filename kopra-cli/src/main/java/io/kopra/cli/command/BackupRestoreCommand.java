@@ -23,6 +23,8 @@ import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,8 @@ final class BackupRestoreCommand implements KopraCommand {
     @Option(
             names = "--resume",
             paramLabel = "RUN",
-            description = "Continue the run that printed this id, with its backup.")
+            description = "Continue the run that printed this id, with its backup. Repeat its --all, --other-groups,"
+                    + " --group and --target-group.")
     @Nullable
     String resumedRunId;
 
@@ -85,10 +88,10 @@ final class BackupRestoreCommand implements KopraCommand {
             long runId;
             if (resumedRunId == null) {
                 backup = repository.openBackup(backupId);
-                runId = RestoreRunIds.generateRunId(backup);
+                runId = RestoreRunIds.generateRunId(backup, listScopeArguments());
             } else {
                 runId = HexFormat.fromHexDigitsToLong(resumedRunId);
-                backup = RestoreRunIds.openRunBackup(repository, runId, backupId);
+                backup = RestoreRunIds.openRunBackup(repository, runId, backupId, listScopeArguments());
             }
             ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
             TaskRunner runner = restoresAll
@@ -96,8 +99,9 @@ final class BackupRestoreCommand implements KopraCommand {
                             repository, client, control, DEFAULT_NODE_MEGABYTES_PER_SECOND, terminal)
                     : options.createLocalRunner(repository, () -> client);
             BackupRestorer restorer = new BackupRestorer(control, client, backup, runner, terminal::printProgress);
-            terminal.printProgress("Restoring %s. If this run stops, continue it with --resume %016x"
-                    .formatted(describeBackup(backup), runId));
+            terminal.printProgress(
+                    "Restoring %s. If this run stops, keep its options and continue it with --resume %016x"
+                            .formatted(describeBackup(backup), runId));
             if (groupId == null) {
                 BackupRestorer.ClusterResult result = restorer.restoreCluster(runId, otherGroups);
                 return createResult(
@@ -122,6 +126,13 @@ final class BackupRestoreCommand implements KopraCommand {
             return CommandResult.createFailure(
                     ExitStatus.OUTCOME_UNKNOWN, CommandError.fromRequestError(exception.getError()));
         }
+    }
+
+    /** Includes the defaults, so that equivalent command lines are equal. */
+    private List<String> listScopeArguments() {
+        return groupId == null
+                ? List.of("--all", "--other-groups", otherGroups.name().toLowerCase(Locale.ROOT))
+                : List.of("--group", groupId, "--target-group", Objects.requireNonNullElse(targetGroupId, groupId));
     }
 
     private CommandResult createResult(Backup backup, long runId, Object details, String text) {

@@ -55,6 +55,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -223,6 +224,33 @@ class BackupRestoreTest {
         assertThat(refused.toString()).contains("did not restore backup " + secondId);
         assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
                 .isEqualTo(position);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--group=mailbox --target-group=copy, --group=mailbox",
+        "--group=mailbox --target-group=copy, --group=other --target-group=copy",
+        "--group=mailbox, --all",
+        "--all --other-groups=delete, --all"
+    })
+    void resumeWithOtherOptionsIsRefused(String runOptions, String resumeOptions) {
+        List.of("mailbox", "other").forEach(id -> commitTransaction(id, transaction -> transaction.putLong(KEY, 1)));
+        cluster.runBackupCommand(0, "create", file);
+        String resume = " --resume=" + runRestore(0, runOptions).get("run_id").getAsString();
+        long position = commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
+
+        assertThat(runRestore(1, resumeOptions + resume).toString()).contains("repeat the options of that run");
+
+        runRestore(0, runOptions + resume);
+        assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
+                .isEqualTo(position);
+    }
+
+    private JsonObject runRestore(int expectedExitStatus, String options) {
+        return cluster.runBackupCommand(
+                expectedExitStatus,
+                Stream.concat(Stream.of("restore", file), Stream.of(options.split(" ")))
+                        .toArray(String[]::new));
     }
 
     /** An earlier restore that is unfinished may have restored some groups, so deliveries must stay stopped. */

@@ -59,7 +59,9 @@ final class BackupChanges {
                 }
             }
             case FINISH_RESTORE -> {
-                requireTrue(ownsRestore, "The restore was cancelled, or another restore has replaced it");
+                requireTrue(
+                        ownsRestore,
+                        "The restore was cancelled, another restore has replaced it, or `kopra node recover` has interrupted it");
                 next.setIsRestoring(false);
             }
             case CANCEL -> {
@@ -75,6 +77,18 @@ final class BackupChanges {
         return next.build().equals(state)
                 ? shardMap
                 : shardMap.toBuilder().setVersion(version).setBackup(next).build();
+    }
+
+    /**
+     * Amends the map that starts a recovery, which may empty groups that a run has passed. The cut ends. An unfinished
+     * restore loses its run id, so deliveries stay stopped, and a resume starts a new generation.
+     */
+    static ShardMap interruptRuns(ShardMap shardMap) {
+        BackupState.Builder next = clearCut(shardMap.getBackup().toBuilder());
+        if (next.getIsRestoring()) {
+            next.clearRestoreRunId();
+        }
+        return shardMap.toBuilder().setBackup(next).build();
     }
 
     /** Returns the map without its cut if this instance has seen no renewal for {@link Limits#BACKUP_CUT_TIMEOUT}. */

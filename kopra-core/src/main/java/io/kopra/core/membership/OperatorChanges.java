@@ -21,6 +21,7 @@ final class OperatorChanges {
     private final ShardMap shardMap;
     private final Set<Integer> downIds;
     private final MapEditor editor;
+    private boolean hasStartedRecovery;
 
     private OperatorChanges(ShardMap shardMap, MembershipChange change, long version) {
         this.shardMap = shardMap;
@@ -55,7 +56,8 @@ final class OperatorChanges {
         if (isForced) {
             changes.editor.setRecoveryMemberId(executorId);
         }
-        return changes.editor.buildMap();
+        ShardMap edited = changes.editor.buildMap();
+        return changes.hasStartedRecovery ? BackupChanges.interruptRuns(edited) : edited;
     }
 
     private void addNode(Member node) {
@@ -122,8 +124,10 @@ final class OperatorChanges {
         if (lostIds.contains(executorId)) {
             throw createRefusal("Member %d is running, so it is not lost", executorId);
         }
-        ShardRecords.listShardsLosingMajority(shardMap, lostIds)
-                .forEach(index -> editor.startRecovery(index, wallMillis));
+        ShardRecords.listShardsLosingMajority(shardMap, lostIds).forEach(index -> {
+            editor.startRecovery(index, wallMillis);
+            hasStartedRecovery = true;
+        });
         vacateMembers(editor, lostIds);
     }
 

@@ -6,11 +6,32 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupChange.Kind;
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupChangesTest {
-    private ShardMap shardMap = ShardMap.newBuilder().setVersion(1).build();
+    private static final List<String> SITE_NAMES = List.of("a", "b", "c");
+
+    private ShardMap shardMap = ShardMaps.createShardMap(
+            "test",
+            SITE_NAMES.stream()
+                    .map(name -> Site.newBuilder().setName(name).build())
+                    .toList(),
+            SITE_NAMES.stream()
+                    .map(name -> Member.newBuilder()
+                            .setSite(SITE_NAMES.indexOf(name))
+                            .setNodeName(name + "1")
+                            .setAddress(name + "1:1")
+                            .build())
+                    .toList(),
+            1);
 
     @Test
     void cutExpiresUnlessItIsRenewed() {
@@ -60,6 +81,46 @@ class BackupChangesTest {
             assertThatThrownBy(() -> BackupChanges.applyChange(shardMap, cancel))
                     .hasMessageContaining("meanwhile");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfMembersEndsTheCutIfItStartsARecovery(boolean isMajority) {
+        applyChange(Kind.START_CUT, 1);
+
+        declareLost(isMajority ? List.of(2, 3) : List.of(2));
+
+        assertThat(shardMap.getBackup().getCutEpoch() == 0).isEqualTo(isMajority);
+    }
+
+    @Test
+    void restoreNeedsANewGenerationAfterARecovery() {
+        applyChange(Kind.START_RESTORE, 1);
+        long generation = shardMap.getBackup().getGeneration();
+
+        declareLost(List.of(2, 3));
+
+        assertThat(shardMap.getBackup().getIsRestoring()).isTrue();
+        assertThatThrownBy(() -> applyChange(Kind.FINISH_RESTORE, 1)).hasMessageContaining("node recover");
+        applyChange(Kind.START_RESTORE, 1);
+        assertThat(shardMap.getBackup().getGeneration()).isGreaterThan(generation);
+    }
+
+    @Test
+    void finishedRestoreStaysFinishedAfterARecovery() {
+        applyChange(Kind.START_RESTORE, 1);
+        applyChange(Kind.FINISH_RESTORE, 1);
+
+        declareLost(List.of(2, 3));
+
+        assertThat(shardMap.getBackup().getRestoreRunId()).isEqualTo(1);
+    }
+
+    private void declareLost(List<Integer> memberIds) {
+        MembershipChange change = MembershipChange.newBuilder()
+                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(memberIds))
+                .build();
+        shardMap = OperatorChanges.applyChange(shardMap, change, 1, 0);
     }
 
     private BackupChange applyChange(Kind kind, long runId) {

@@ -79,40 +79,36 @@ public final class NodeTaskRunner implements TaskRunner {
     @Override
     public <T> List<BackupTaskResult> runTasks(
             List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask) {
-        return runAtSites(assignments, createTask, 0);
+        return runAtSites(
+                assignments, createTask, new SiteFailover(control.getShardMap().getSitesCount()));
     }
 
     @Override
     public BackupTaskResult runPartitionTask(ClusterControl cluster, Partition partition, BackupTask.Builder task) {
-        for (int siteOffset = 0; ; siteOffset++) {
-            ShardMap shardMap = cluster.getShardMap();
-            int site = (partition.index() + siteOffset) % shardMap.getSitesCount();
+        SiteFailover failover = new SiteFailover(cluster.getShardMap().getSitesCount());
+        BackupTask mergedTask = task.mergeFrom(template).build();
+        while (true) {
+            Member member = ClusterControl.findVoter(
+                    cluster.getShardMap(), partition.firstShard(), failover.selectSite(partition.index()));
             try {
-                return runOnNode(
-                        ClusterControl.findVoter(shardMap, partition.firstShard(), site),
-                        task.mergeFrom(template).build());
+                return runOnNode(member, mergedTask);
             } catch (BackupException exception) {
-                if (siteOffset == shardMap.getSitesCount() - 1
-                        || Thread.currentThread().isInterrupted()) {
-                    throw exception;
-                }
+                failover = failover.handleFailure(member, exception, this::probeNode);
             }
         }
     }
 
-    /** Runs each assignment {@code siteOffset} sites after its own. */
     private <T> List<BackupTaskResult> runAtSites(
-            List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask, int siteOffset) {
+            List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask, SiteFailover failover) {
         ShardMap shardMap = control.getShardMap();
         Map<Integer, List<Assignment<T>>> assignmentsByMemberId = assignments.stream()
                 .collect(Collectors.groupingBy(assignment -> shardMap.getShards(
                                 Shards.computeShard(assignment.groupId(), shardMap.getShardsCount()))
-                        .getMemberIds((assignment.site() + siteOffset) % shardMap.getSitesCount())));
+                        .getMemberIds(failover.selectSite(assignment.site()))));
         List<Member> members = shardMap.getMembersList().stream()
                 .filter(member -> assignmentsByMemberId.containsKey(member.getMemberId()))
                 .toList();
         Queue<BackupTaskResult> results = new ConcurrentLinkedQueue<>();
-        boolean isLastSite = siteOffset == shardMap.getSitesCount() - 1;
         ConcurrentTasks.runForEach(members, members.size(), member -> {
             List<Assignment<T>> memberAssignments = requireNonNull(assignmentsByMemberId.get(member.getMemberId()));
             for (List<Assignment<T>> batch : Lists.partition(memberAssignments, MAX_GROUPS_PER_TASK)) {
@@ -121,18 +117,31 @@ public final class NodeTaskRunner implements TaskRunner {
                 try {
                     results.add(runOnNode(member, task.mergeFrom(template).build()));
                 } catch (BackupException exception) {
-                    if (isLastSite || Thread.currentThread().isInterrupted()) {
-                        throw exception;
-                    }
-                    results.addAll(runAtSites(batch, createTask, siteOffset + 1));
+                    results.addAll(
+                            runAtSites(batch, createTask, failover.handleFailure(member, exception, this::probeNode)));
                 }
             }
         });
         return List.copyOf(results);
     }
 
+    /** Returns whether the node answers, and then stops skipping it. */
+    private boolean probeNode(Member member) {
+        try {
+            ConcurrentTasks.callBlocking(control.getAdmin().getStatus(member.getAddress(), control.getTimeout())::get);
+        } catch (KopraException _) {
+            return false;
+        }
+        getUsage(member).lastFailure = null;
+        return true;
+    }
+
+    private NodeUsage getUsage(Member member) {
+        return nodes.usagesByMemberId.computeIfAbsent(member.getMemberId(), _ -> new NodeUsage());
+    }
+
     private BackupTaskResult runOnNode(Member member, BackupTask task) {
-        NodeUsage node = nodes.usagesByMemberId.computeIfAbsent(member.getMemberId(), _ -> new NodeUsage());
+        NodeUsage node = getUsage(member);
         return ConcurrentTasks.callWithPermits(node.permits, 1, () -> {
             BackupException lastFailure = node.lastFailure;
             if (lastFailure != null && System.nanoTime() - node.retryNanos < 0) {
@@ -144,6 +153,7 @@ public final class NodeTaskRunner implements TaskRunner {
             } catch (KopraException exception) {
                 BackupException failure = new BackupException(
                         exception.getCode().name(), exception.getError().getMessage());
+                failure.initCause(exception);
                 node.retryNanos = System.nanoTime() + FAILED_NODE_DELAY.toNanos();
                 node.lastFailure = failure;
                 progressPrinter.accept("Node %s is skipped: %s".formatted(member.getNodeName(), failure.getMessage()));

@@ -368,6 +368,10 @@ final class CopyPage {
                     .clearLastOutboxPosition()
                     .clearDeadLetterCount()
                     .clearCut();
+            if (state.hasLastRestore()) {
+                // A resume of that restore must not skip the group.
+                state.getLastRestoreBuilder().clearRestoreId();
+            }
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));
         } else if (replica.getCommitPosition() > 0
                 && !mustHoldRows(group)

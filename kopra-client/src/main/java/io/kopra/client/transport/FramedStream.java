@@ -1,12 +1,14 @@
 package io.kopra.client.transport;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -74,6 +76,14 @@ public abstract class FramedStream extends ByteToMessageDecoder {
             throw new UncheckedIOException("A message is larger than its size of " + payloadBytes + " bytes", e);
         }
         return getChannel().write(frame);
+    }
+
+    /** Like {@link #writeFrame}, for an encoded message, which is not copied. */
+    protected final ChannelFuture writeEncodedFrame(FrameType type, ByteString payload) {
+        ByteBuf header = Unpooled.buffer(HEADER_BYTES).writeByte(type.getCode()).writeInt(payload.size());
+        ByteBuf content =
+                Unpooled.wrappedBuffer(payload.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new));
+        return getChannel().write(Unpooled.wrappedBuffer(header, content));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.

@@ -7,12 +7,14 @@ import io.kopra.client.transport.FramedStream;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.wire.SharingOutput;
 import io.kopra.server.reactor.InputQueue;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.security.Credential;
 import io.kopra.server.security.Identity.Role;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -38,6 +40,9 @@ final class PeerConnection extends FramedStream {
 
     /** Frames are encoded while less than the upper mark waits for the socket. */
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
+
+    /** Above the size of a frame of several messages. */
+    private static final int MIN_SHARED_FRAME_BYTES = 2 << 20;
 
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
 
@@ -89,6 +94,13 @@ final class PeerConnection extends FramedStream {
             getChannel().pipeline().addFirst(new InputQueue(reactor, getPriority()));
         }
         getChannel().pipeline().addFirst(new IdleStateHandler(SILENCE_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS, 0));
+    }
+
+    /** A large frame refers to its entries, so that those for several peers are on the heap once. */
+    ChannelFuture writeDataFrame(Frame frame) {
+        return frame.getSerializedSize() < MIN_SHARED_FRAME_BYTES
+                ? writeFrame(FrameType.DATA, frame)
+                : writeEncodedFrame(FrameType.DATA, SharingOutput.encodeMessage(frame));
     }
 
     @Override

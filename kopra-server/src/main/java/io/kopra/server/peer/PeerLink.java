@@ -138,7 +138,7 @@ final class PeerLink {
         for (Frame frame; connection.getChannel().isWritable() && (frame = pollFrame()) != null; ) {
             int frameBytes = lane == Lane.BULK ? frame.getSerializedSize() : 0;
             writingBytes.addAndGet(frameBytes);
-            ChannelFuture write = connection.writeFrame(FrameType.DATA, frame);
+            ChannelFuture write = connection.writeDataFrame(frame);
             if (frameBytes > 0) {
                 write.addListener(_ -> writingBytes.addAndGet(-frameBytes));
             }

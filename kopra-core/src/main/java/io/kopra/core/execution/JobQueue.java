@@ -22,6 +22,7 @@ public final class JobQueue {
     private record Waiter(PendingCall call, Permit permit, Runnable onGranted) {}
 
     private final String jobClassName;
+    private final int permitCount;
     private final Semaphore freePermits;
     private final LinkedHashMap<String, ArrayDeque<Waiter>> waitersByGroup = new LinkedHashMap<>();
     private final AtomicInteger waiterCount = new AtomicInteger();
@@ -29,7 +30,13 @@ public final class JobQueue {
 
     public JobQueue(String jobClassName, int permitCount) {
         this.jobClassName = jobClassName;
+        this.permitCount = permitCount;
         freePermits = new Semaphore(permitCount);
+    }
+
+    /** Returns a queue for another class of jobs, with as many permits of its own. */
+    JobQueue createSibling(String siblingClassName) {
+        return new JobQueue(siblingClassName, permitCount);
     }
 
     /** Returns a queue for jobs that may each use {@link Limits#MAX_READ_MEMORY_BYTES} and a whole processor. */

@@ -1,5 +1,6 @@
 package io.kopra.core.execution;
 
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.EventCounts;
@@ -33,12 +34,17 @@ public final class LargeWrites {
     private final EventCounts events;
     private final Clock clock;
     private final JobQueue largeWrites;
+
+    /** A procedure keeps its permit while it blocks, and a backlog of messages would keep taking it. */
+    private final JobQueue largeProcedures;
+
     private final JobQueue bulkWrites = new JobQueue("bulk writes", 1);
     private int smallWriteCount;
     private boolean hasOtherWrites;
 
     public LargeWrites(JobQueue largeWrites, Timers timers, EventCounts events, Clock clock) {
         this.largeWrites = largeWrites;
+        largeProcedures = largeWrites.createSibling("large procedure calls and deliveries");
         this.timers = timers;
         this.events = events;
         this.clock = clock;
@@ -54,7 +60,10 @@ public final class LargeWrites {
             return bulkWrites.createPermit();
         }
         smallWriteCount += call.getSerializedSize() <= MeteredReader.SMALL_JOB_BYTES ? 1 : 0;
-        return largeWrites.createPermit();
+        CommitRequest commit = call.getRequest().getCommit();
+        return commit.hasProcedureCall() || commit.hasResolveDeadLetter() || call.hasDelivery()
+                ? largeProcedures.createPermit()
+                : largeWrites.createPermit();
     }
 
     /** Called once per tick. */
@@ -66,6 +75,7 @@ public final class LargeWrites {
     /** Drops the waiters whose calls have timed out. Called once per tick. */
     public void removeExpiredWaiters() {
         largeWrites.removeExpiredWaiters();
+        largeProcedures.removeExpiredWaiters();
         bulkWrites.removeExpiredWaiters();
     }
 

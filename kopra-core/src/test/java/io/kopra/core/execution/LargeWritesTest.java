@@ -38,6 +38,25 @@ class LargeWritesTest implements Clock {
         assertThat(measurePauseMillis(10, 1_000)).isEqualTo(2_100);
     }
 
+    @Test
+    void proceduresLeaveThePermitsOfOtherLargeWritesFree() {
+        Call.Builder procedureCall = Call.newBuilder();
+        procedureCall
+                .getRequestBuilder()
+                .getCommitBuilder()
+                .getProcedureCallBuilder()
+                .setName("sleep");
+        Call.Builder delivery = Call.newBuilder();
+        delivery.getDeliveryBuilder().setSenderGroupId("sender");
+
+        for (int index = 0; index < 4; index++) {
+            assertThat(writes.createPermit(procedureCall.build()).tryAcquire()).isTrue();
+        }
+
+        assertThat(writes.createPermit(delivery.build()).tryAcquire()).isFalse();
+        assertThat(writes.createPermit(Call.getDefaultInstance()).tryAcquire()).isTrue();
+    }
+
     /** Returns the time between two bulk writes, while one write is timed each millisecond. */
     private long measurePauseMillis(int earlierWriteCount, int lateCount) {
         for (int index = 0; index < earlierWriteCount; index++) {

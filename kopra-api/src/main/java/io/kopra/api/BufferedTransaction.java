@@ -105,6 +105,14 @@ public final class BufferedTransaction implements Transaction {
         return !buffer.isEmpty() || !messages.isEmpty();
     }
 
+    /** Returns roughly what the net writes take on the heap, if they share no value. */
+    public long estimateWriteBytes() {
+        return buffer.getByteCount()
+                + (long) Limits.ROW_OVERHEAD_BYTES * buffer.getMutationCount()
+                + messageBytes
+                + EncodedFields.HEAP_BYTES_PER_FIELD * messageFieldCount;
+    }
+
     /** Returns the net writes. Throws if an argument or their totals were past a limit, also if the caller caught that before. */
     public Writes getWrites() {
         if (firstExceededLimit != null) {

@@ -57,6 +57,13 @@ public final class MeteredReader implements RowReader {
         return page;
     }
 
+    /** Like a read of {@code byteCount}, for what a procedure has written. The limits of a transaction bound that. */
+    public void reserveWriteBytes(long byteCount) {
+        if (!tryReserveBytes(byteCount)) {
+            throw new LargeJobException();
+        }
+    }
+
     private void checkReturnedBytes() {
         if (!tryReserveBytes(returnedBytes)) {
             throw new LargeJobException();

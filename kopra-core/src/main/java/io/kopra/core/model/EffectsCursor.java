@@ -12,6 +12,8 @@ import java.io.IOException;
 
 /** Visits the mutations of an encoded {@link Effects} in order, and creates no object for them. */
 public final class EffectsCursor {
+    private static final int MUTATION_TAG = Effects.MUTATIONS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
     private final ByteString effects;
     private final CodedInputStream input;
     private Mutation.KindCase kind = Mutation.KindCase.KIND_NOT_SET;
@@ -23,6 +25,20 @@ public final class EffectsCursor {
     public EffectsCursor(ByteString effects) {
         this.effects = effects;
         input = effects.newCodedInput();
+    }
+
+    /** Returns the number of mutations in {@code effects}, up to the first malformed one. It reads only their lengths. */
+    public static int countMutations(ByteString effects) {
+        CodedInputStream input = effects.newCodedInput();
+        int mutationCount = 0;
+        try {
+            for (; !input.isAtEnd() && input.readRawByte() == MUTATION_TAG; mutationCount++) {
+                input.skipRawBytes(input.readRawVarint32());
+            }
+        } catch (IOException _) {
+            // A witness counts effects too, and must not depend on their content. Applying them reports the error.
+        }
+        return mutationCount;
     }
 
     /** Moves to the next mutation, or returns false if there is none. */

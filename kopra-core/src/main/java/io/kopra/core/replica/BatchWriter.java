@@ -53,6 +53,7 @@ public final class BatchWriter {
     private long metadataBytes;
     private long expandedBytes;
     private long entryOverheadBytes;
+    private long overlayBytes;
     private long dueNanos = Long.MAX_VALUE;
 
     private long openSequence;
@@ -171,6 +172,11 @@ public final class BatchWriter {
     /** Counts a replica whose first unwritten effects are in the open batch. */
     void countUnwrittenReplica() {
         unwrittenReplicaCount++;
+    }
+
+    /** Counts what the open batch's effects take once a read has decoded them, which it may until they are written. */
+    void countOverlayBytes(long byteCount) {
+        overlayBytes += byteCount;
     }
 
     /** Counts what the open batch's compressed records add on the heap and in a replay. */
@@ -298,7 +304,8 @@ public final class BatchWriter {
         entryOverheadBytes = 0;
         dueNanos = Long.MAX_VALUE;
 
-        long backlogBytes = batchHeapBytes + UNWRITTEN_REPLICA_BYTES * unwrittenReplicaCount;
+        long backlogBytes = batchHeapBytes + UNWRITTEN_REPLICA_BYTES * unwrittenReplicaCount + overlayBytes;
+        overlayBytes = 0;
         unwrittenReplicaCount = 0;
         unwrittenBytes += backlogBytes;
         unsyncedSubmitNanos.add(runtime.getNowNanos());

@@ -84,7 +84,7 @@ public final class Replica {
 
     long appliedEffectsCount;
 
-    /** The size of the part of the tail that is on the heap. */
+    /** The size of the part of the tail that is on the heap, once a {@link RowOverlay} has decoded it. */
     long tailBytes;
 
     // Maintained by HeapTails.
@@ -595,7 +595,9 @@ public final class Replica {
     }
 
     private static long measureEntry(Entry entry) {
-        return (long) entry.getEffects().size() + Limits.ROW_OVERHEAD_BYTES;
+        return RowOverlay.estimateOverheadBytes(entry.getEffects())
+                + entry.getEffects().size()
+                + Limits.ROW_OVERHEAD_BYTES;
     }
 
     void recountTail() {

@@ -175,6 +175,9 @@ public final class ReplicaLog {
                 replica.unwrittenEffects = new ArrayDeque<>(1);
                 batches.countUnwrittenReplica();
             }
+            if (replica.hasRows()) {
+                batches.countOverlayBytes(RowOverlay.estimateOverheadBytes(effects));
+            }
             ArrayDeque<ByteString> unwritten = replica.unwrittenEffects;
             unwritten.add(effects);
             replica.appliedEffectsCount++;

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowOverlay {
     private static final int MAX_SEARCHED_BYTES = 64 << 10;
 
+    /** A decoded put: its mutation, row, key, value and map entry. */
+    private static final long MUTATION_OVERHEAD_BYTES = 160;
+
     private final List<ByteString> undecodedEffects;
     private @Nullable WriteBuffer decodedEffects;
     private int effectsCount;
@@ -30,6 +33,11 @@ public final class RowOverlay {
     public RowOverlay(List<ByteString> effects) {
         undecodedEffects = effects;
         effectsCount = effects.size();
+    }
+
+    /** Returns what the objects of {@code effects} take in an overlay that has decoded them, besides keys and values. */
+    static long estimateOverheadBytes(ByteString effects) {
+        return MUTATION_OVERHEAD_BYTES * EffectsCursor.countMutations(effects);
     }
 
     public void addEffects(ByteString effects) {

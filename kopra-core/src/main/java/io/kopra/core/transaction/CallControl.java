@@ -1,11 +1,14 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.execution.LargeJobException;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader tells a {@link ControlledProcedure} about one call. Thread-safe. */
 public final class CallControl {
     private final boolean isSuspected;
     private final Runnable snapshotReleaser;
+    private final LongConsumer writeReserver;
     private volatile boolean isCancelled;
     private volatile boolean isIsolated;
     private volatile @Nullable Runnable cancellationHandler;
@@ -15,8 +18,19 @@ public final class CallControl {
     }
 
     public CallControl(boolean isSuspected, Runnable snapshotReleaser) {
+        this(isSuspected, snapshotReleaser, _ -> {});
+    }
+
+    /** {@code writeReserver} implements {@link #reserveWriteBytes}. */
+    public CallControl(boolean isSuspected, Runnable snapshotReleaser, LongConsumer writeReserver) {
         this.isSuspected = isSuspected;
         this.snapshotReleaser = snapshotReleaser;
+        this.writeReserver = writeReserver;
+    }
+
+    /** Precedes the copying of the call's writes and result. Throws {@link LargeJobException} if the call must wait for memory. */
+    public void reserveWriteBytes(long byteCount) {
+        writeReserver.accept(byteCount);
     }
 
     /** Returns whether the call is likely to kill the node, or could thereby stop a majority. */

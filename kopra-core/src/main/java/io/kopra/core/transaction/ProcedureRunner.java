@@ -48,6 +48,10 @@ final class ProcedureRunner {
             throw exception;
         } catch (Throwable failure) {
             rows.checkReadsSucceeded(call.getName());
+            // Only in the node's process can a procedure's own code throw this class.
+            if (failure instanceof LargeJobException restart && control.isIsolated()) {
+                throw restart;
+            }
             throw failure instanceof ProcedureRefusedException refusal
                     ? refusal
                     : createRefusal(call.getName(), failure);
@@ -57,6 +61,7 @@ final class ProcedureRunner {
             throw new KopraException(ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' returned null");
         }
         Limits.checkLimit("Procedure result size in bytes", result.size(), Limits.MAX_RESULT_BYTES);
+        control.reserveWriteBytes(transaction.estimateWriteBytes() + result.size());
         return new ActionResult(transaction.getWrites(), result);
     }
 

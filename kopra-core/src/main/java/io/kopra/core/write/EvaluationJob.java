@@ -52,6 +52,7 @@ final class EvaluationJob {
     private final EvaluationContext start;
     private final long maxBytes;
     private final JobQueue.Permit largeJobPermit;
+    private final boolean hasStartedWithPermit;
     private final Result[] results;
 
     private @Nullable ThreadClock workerClock;
@@ -88,6 +89,7 @@ final class EvaluationJob {
         this.start = start;
         this.maxBytes = maxBytes;
         this.largeJobPermit = largeJobPermit;
+        hasStartedWithPermit = largeJobPermit.isHeld();
         results = new Result[inputs.size()];
     }
 
@@ -123,18 +125,20 @@ final class EvaluationJob {
 
     private Result evaluateCall(Input input, EvaluationContext context) {
         try {
-            return attemptCall(input, context, new CallControl(input.isSuspected(), rows::close));
+            return attemptCall(input, context, input.isSuspected());
         } catch (IsolationRequiredException _) {
-            return attemptCall(input, context, new CallControl(true, rows::close));
+            return attemptCall(input, context, true);
         }
     }
 
-    private Result attemptCall(Input input, EvaluationContext logEnd, CallControl control) {
+    private Result attemptCall(Input input, EvaluationContext logEnd, boolean isSuspected) {
+        MeteredReader meteredRows = new MeteredReader(rows, largeJobPermit);
+        CallControl control = new CallControl(isSuspected, rows::close, meteredRows::reserveWriteBytes);
         runningCall = control;
         if (isAbandoned) {
             control.cancelCall();
         }
-        EvaluationContext context = logEnd.withAction(new MeteredReader(rows, largeJobPermit), control);
+        EvaluationContext context = logEnd.withAction(meteredRows, control);
         Call call = input.extendedCall();
         Evaluation evaluation = input.refusal() == null
                 ? evaluator.evaluateCall(call, context)
@@ -173,6 +177,19 @@ final class EvaluationJob {
                         && Evaluator.mayRunProcedure(inputs.get(index).extendedCall())
                 ? inputs.get(index).call()
                 : null;
+    }
+
+    /**
+     * Returns the size of the largest entry of the finished job. Returns 0 if the job has held its permit from the start: few such
+     * jobs run at once, so their entries need no second admission.
+     */
+    int measureUnreservedEntry() {
+        int maxEntryBytes = 0;
+        for (int index = 0; index < resultCount && !hasStartedWithPermit; index++) {
+            Entry entry = results[index].entry();
+            maxEntryBytes = Math.max(maxEntryBytes, entry == null ? 0 : entry.getSerializedSize());
+        }
+        return maxEntryBytes;
     }
 
     void releasePermit() {

@@ -181,8 +181,7 @@ public final class WritePipeline {
         }
         VoterSet voters = localVoter.getVoters(replica);
         if (queue.job != null && queue.job.isFinished) {
-            queue.largeCall = queue.job.getLargeCall();
-            proposeResults(replica, queue, queue.job, queue.job.getResults());
+            finishJob(replica, queue, queue.job);
         }
         sendReplies(replica, voters, queue);
         if (queue.job == null
@@ -191,6 +190,20 @@ public final class WritePipeline {
         }
         if (queue.isIdle()) {
             queues.removeState(replica);
+        }
+    }
+
+    /** Any number of jobs may have started before the tails were full. Those that end later run again once there is space. */
+    private void finishJob(Replica replica, WriteQueue queue, EvaluationJob job) {
+        int entryBytes = job.measureUnreservedEntry();
+        boolean isLarge = entryBytes >= HeapTails.LARGE_TAIL_BYTES;
+        if (entryBytes > 0 && replicas.getTails().isFull(isLarge)) {
+            queue.largeCall = isLarge ? job.getInputs().getFirst().call() : null;
+            queue.overlay = null;
+            proposeResults(replica, queue, job, List.of());
+        } else {
+            queue.largeCall = job.getLargeCall();
+            proposeResults(replica, queue, job, job.getResults());
         }
     }
 

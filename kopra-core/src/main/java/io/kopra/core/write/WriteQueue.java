@@ -34,7 +34,7 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     @Nullable
     TurnQueue turns;
 
-    /** A call that turned out to read too much for a small job. */
+    /** A call that turned out to read or write too much for a small job. */
     @Nullable
     PendingCall largeCall;
     /** The call that waits in the node's queue of large writes. */

@@ -14,6 +14,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.IsolatedCall;
 import io.kopra.core.proto.IsolatedEvent;
 import io.kopra.core.proto.IsolatedFailure;
@@ -85,6 +86,12 @@ final class ChildSession implements RowReader {
             event.setResult(IsolatedResult.newBuilder()
                     .setWrites(transaction.getWrites())
                     .setValue(value));
+            long resultBytes = transaction.estimateWriteBytes() + value.size();
+            if (resultBytes > MeteredReader.SMALL_JOB_BYTES) {
+                // An interrupt that the procedure has left pending would close the connection.
+                boolean _ = Thread.interrupted();
+                sendEvent(IsolatedEvent.newBuilder().setResultBytes(resultBytes).build());
+            }
         } catch (Throwable throwable) {
             IsolatedFailure.Builder failure = event.getFailureBuilder()
                     .setDescription(ThrowableTexts.formatThrowable(throwable, Throwable::toString, MAX_FAILURE_CHARS))

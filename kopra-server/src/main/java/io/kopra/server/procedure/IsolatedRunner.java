@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,16 @@ final class IsolatedRunner {
         this.settings = settings;
     }
 
-    /** {@code onFatalCall} gets the reason if the call fails because it ends its process. */
-    ByteString runProcedure(String name, Transaction transaction, ByteString argument, Consumer<String> onFatalCall) {
+    /**
+     * @param writeReserver gets the size of a large result before it is received, and may throw to end the call
+     * @param onFatalCall gets the reason if the call fails because it ends its process
+     */
+    ByteString runProcedure(
+            String name,
+            Transaction transaction,
+            ByteString argument,
+            LongConsumer writeReserver,
+            Consumer<String> onFatalCall) {
         IsolatedCall call = IsolatedCall.newBuilder()
                 .setCall(ProcedureCall.newBuilder().setName(name).setArgument(argument))
                 .setGroupId(transaction.getGroupId())
@@ -88,11 +97,12 @@ final class IsolatedRunner {
                 .build();
         int callHash = Objects.hash(name, argument);
         try {
-            ByteString result =
-                    fatalCallHashes.contains(callHash) ? null : tryRunCall(getSharedProcess(), call, transaction);
+            ByteString result = fatalCallHashes.contains(callHash)
+                    ? null
+                    : tryRunCall(getSharedProcess(), call, transaction, writeReserver);
             return result != null
                     ? result
-                    : runCallAlone(call, transaction, reason -> {
+                    : runCallAlone(call, transaction, writeReserver, reason -> {
                         fatalCallHashes.add(callHash);
                         onFatalCall.accept(reason);
                     });
@@ -130,7 +140,8 @@ final class IsolatedRunner {
         return exclusiveProcess;
     }
 
-    private ByteString runCallAlone(IsolatedCall call, Transaction transaction, Consumer<String> onFatalCall)
+    private ByteString runCallAlone(
+            IsolatedCall call, Transaction transaction, LongConsumer writeReserver, Consumer<String> onFatalCall)
             throws IOException, InterruptedException {
         if (exclusiveLock.getQueueLength() >= MAX_EXCLUSIVE_WAITERS) {
             throw new IOException(MAX_EXCLUSIVE_WAITERS + " calls already wait to run alone");
@@ -144,7 +155,7 @@ final class IsolatedRunner {
                 process = getExclusiveProcess();
                 process.awaitStart();
                 isFirstCall = process.claimFirstCall();
-                ByteString result = tryRunCall(process, call, transaction);
+                ByteString result = tryRunCall(process, call, transaction, writeReserver);
                 if (result != null) {
                     return result;
                 }
@@ -161,7 +172,8 @@ final class IsolatedRunner {
     }
 
     /** Returns null, with {@code transaction} unchanged, if {@code process} has exited. */
-    private static @Nullable ByteString tryRunCall(ChildProcess process, IsolatedCall call, Transaction transaction)
+    private static @Nullable ByteString tryRunCall(
+            ChildProcess process, IsolatedCall call, Transaction transaction, LongConsumer writeReserver)
             throws IOException, InterruptedException {
         process.awaitStart();
         CallConnection connection = null;
@@ -184,6 +196,7 @@ final class IsolatedRunner {
                     case ABORT ->
                         throw new ProcedureAbortedException(
                                 event.getAbort().getCode(), event.getAbort().getMessage());
+                    case RESULT_BYTES -> writeReserver.accept(event.getResultBytes());
                     case RESULT -> {
                         hasResult = true;
                         applyWrites(event.getResult().getWrites(), transaction);

@@ -89,7 +89,8 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
                     || argument.size() > memoryLimits.getMaxArgumentBytes()) {
                 metrics.recordIsolatedCall();
                 control.markIsolated();
-                return isolatedRunner.runProcedure(getName(), call, argument, this::recordFault);
+                return isolatedRunner.runProcedure(
+                        getName(), call, argument, control::reserveWriteBytes, this::recordFault);
             }
             return delegate.execute(call, argument);
         } finally {

@@ -150,7 +150,11 @@ public class ChildProcessTest {
 
     private String runProcedure(String argument) {
         return runner.runProcedure(
-                        "echo", new BufferedTransaction("g", 0, null), ByteString.copyFromUtf8(argument), _ -> {})
+                        "echo",
+                        new BufferedTransaction("g", 0, null),
+                        ByteString.copyFromUtf8(argument),
+                        _ -> {},
+                        _ -> {})
                 .toStringUtf8();
     }
 }

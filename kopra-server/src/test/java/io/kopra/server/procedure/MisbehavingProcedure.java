@@ -91,6 +91,7 @@ public final class MisbehavingProcedure implements Procedure {
                     retained.add("x".repeat(100_000));
                 }
             }
+            case "write-large" -> transaction.putValue(Key.fromText("large"), ByteString.copyFrom(new byte[500_000]));
             case "scan" ->
                 transaction.putLong(
                         Key.fromText("rows"),

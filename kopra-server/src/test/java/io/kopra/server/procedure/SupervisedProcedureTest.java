@@ -16,6 +16,7 @@ import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
 import io.kopra.core.transaction.IsolationRequiredException;
@@ -152,6 +153,20 @@ class SupervisedProcedureTest {
     void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {
         assertThatThrownBy(() -> executeCall(action, false)).isInstanceOf(IsolationRequiredException.class);
         assertThat(LIMITS.addAllocatedBytes(0)).isTrue();
+    }
+
+    @Test
+    void receivesNoLargeResultOfAChildProcessWithoutAReservation() {
+        CallControl control = new CallControl(true, () -> {}, _ -> {
+            throw new LargeJobException();
+        });
+
+        assertThatThrownBy(() -> procedure.executeCall(transaction, ByteString.copyFromUtf8("write-large"), control))
+                .isInstanceOf(LargeJobException.class);
+
+        assertThat(transaction.hasWrites()).isFalse();
+        assertThat(executeCall("write-large", true)).isNotEqualTo(OWN_PID);
+        assertThat(transaction.estimateWriteBytes()).isGreaterThan(500_000);
     }
 
     @Test

@@ -1,23 +1,29 @@
 package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.Call;
+import io.kopra.core.wire.Accept;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Schedules in which a leader could hold writes that no budget counts. */
 class WriteMemoryScenarioTest {
@@ -33,13 +39,16 @@ class WriteMemoryScenarioTest {
                 .setRequest(script.createWrite("busy", slowAction))
                 .setExpansionBytes(MeteredReader.SMALL_JOB_BYTES)
                 .build();
-        script.getMachine(A).submitCall(largeCall, largeResponses::add);
         Mutation delete = Mutations.createDelete(Ledger.SCRATCH_PREFIX.bytes());
         Action message = registry.createAction(null, Collections.nCopies(2_000, delete), List.of(), 0, 0);
         Action sender = registry.createAction(new Action.Send(List.of("receiver"), message, false));
         script.sentMessages.clear();
 
-        script.awaitSuccesses(List.of(script.submit(A, script.createWrite(GROUP_ID, sender))));
+        ScriptedCluster.PendingResponse write = script.submit(A, script.createWrite(GROUP_ID, sender));
+        // The procedure that enqueues the message needs the permit too.
+        script.runUntil(() -> !listProposedGroups().isEmpty());
+        script.getMachine(A).submitCall(largeCall, largeResponses::add);
+        script.awaitSuccesses(List.of(write));
         script.runFor(LEASE_NANOS);
 
         assertThat(largeResponses).singleElement().matches(response -> !response.hasError());
@@ -48,6 +57,98 @@ class WriteMemoryScenarioTest {
                         .map(sent -> sent.body().groupId())
                         .distinct())
                 .containsExactly(GROUP_ID, "busy", "receiver");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, 400, 210", "100000, 40, 12", "500000, 12, 4"})
+    void concurrentProceduresProposeNoMoreThanTheBudgetForTails(int valueBytes, int groupCount, int maxProposalCount) {
+        List<String> groupIds = ScriptedCluster.listGroupIds(groupCount);
+        script.createGroups(groupIds);
+        Runnable deliverAccepts = script.dropMessages(ScriptedCluster.SentMessage::isAccept);
+        script.sentMessages.clear();
+
+        List<ScriptedCluster.PendingResponse> writes = submitProcedureCalls(groupIds, valueBytes);
+        script.runFor(LEASE_NANOS);
+
+        assertThat(listProposedGroups()).hasSizeBetween(2, maxProposalCount);
+        deliverAccepts.run();
+        script.awaitSuccesses(writes);
+        script.auditCluster();
+    }
+
+    @Test
+    void procedureThatWritesMuchWaitsForAPermitForLargeWrites() {
+        script.createGroups(List.of("busy"));
+        Action slowAction = script.testbed.registry().createAction(null, List.of(), List.of(), 0, LEASE_NANOS / 4);
+        Call largeCall = Call.newBuilder()
+                .setRequest(script.createWrite("busy", slowAction))
+                .setExpansionBytes(MeteredReader.SMALL_JOB_BYTES)
+                .build();
+        script.getMachine(A).submitCall(largeCall, _ -> {});
+        script.sentMessages.clear();
+
+        script.awaitSuccesses(submitProcedureCalls(List.of(GROUP_ID), 500_000));
+
+        assertThat(listProposedGroups()).containsExactly("busy", GROUP_ID);
+    }
+
+    /** Submits a small call to each group, which runs for 20 ms and puts one value. */
+    private List<ScriptedCluster.PendingResponse> submitProcedureCalls(List<String> groupIds, int valueBytes) {
+        List<Mutation> puts =
+                List.of(Mutations.createPut(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[valueBytes])));
+        return groupIds.stream()
+                .map(groupId -> script.createWrite(
+                        groupId, script.testbed.registry().createAction(null, puts, List.of(), 0, LEASE_NANOS / 100)))
+                .map(write -> script.execute(A, write))
+                .toList();
+    }
+
+    private List<String> listProposedGroups() {
+        return script.sentMessages.stream()
+                .filter(ScriptedCluster.SentMessage::isAccept)
+                .map(sent -> sent.body().groupId())
+                .distinct()
+                .toList();
+    }
+
+    @Test
+    void leaderCountsItsTailsAtTheirDecodedSize() {
+        script.dropMessages(ScriptedCluster.SentMessage::isAccept);
+
+        submitWritesOfSmallRows();
+
+        // Small writes stop at 2 MiB of tails.
+        assertThat(script.describeReplica(GROUP_ID, A).getLastPosition()).isBetween(10L, 20L);
+    }
+
+    @Test
+    void leaderCountsUnwrittenEffectsAtTheirDecodedSize() {
+        Runnable resumeStore = script.getHardware(A).hungStore.addHold();
+
+        submitWritesOfSmallRows();
+
+        // The backlog ends at 1 MiB.
+        assertThat(script.sentMessages)
+                .filteredOn(sent -> sent.senderSite() == A && sent.receiverSite() == B)
+                .filteredOn(sent -> sent.body() instanceof Accept accept && accept.getPayloadBytes() > 4_000)
+                .hasSizeBetween(4, 10);
+        resumeStore.run();
+        script.commitWrite(A);
+        script.auditCluster();
+    }
+
+    /** Submits 40 writes in turn, each of under 16 KiB and about 160 KB once decoded. Each call ends before the next. */
+    private void submitWritesOfSmallRows() {
+        List<Mutation> deletes = IntStream.range(0, 1_000)
+                .mapToObj(index -> Mutations.createDelete(ByteString.copyFromUtf8("k" + index)))
+                .toList();
+        for (int index = 0; index < 40; index++) {
+            Action action = script.testbed.registry().createAction(null, deletes, List.of(), 0, 0);
+            script.testbed
+                    .client()
+                    .submitCopy(script.getMachine(A), script.createWrite(GROUP_ID, action), LEASE_NANOS / 20, _ -> {});
+            script.runFor(LEASE_NANOS / 10);
+        }
     }
 
     @Test

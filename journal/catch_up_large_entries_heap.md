@@ -16,6 +16,9 @@ dropped most of the replies only after they were built. The log stream also load
 
 The log stream stops before a run that may have a large entry, without reading it. Messages and calls that wait for their group's load are now bounded in bytes.
 
+**Other places.** `Acceptor.handlePrepare` and `Replicator.sendRetainedLog` read through the same method as a fetch, and so through the queue. The loads of stored tails are in
+[slow_link_uncommitted_tails_heap](slow_link_uncommitted_tails_heap.md), and `SnapshotSender` in [placement_snapshots_heap](placement_snapshots_heap.md).
+
 **Options and wrong guesses.** An entry's size in its key or header would be exact, but is a format change, and the stored logs of 0.2.0 would still lack it. Dropping a fetch
 when the budget is full idles the link until the retry a second later. The first version checked the links before the wait for the budget, not after it. A unit test with ten peers
 showed that all ten then proceeded.

@@ -23,14 +23,14 @@ Rejected:
 - Charging the decoded size to both budgets. One message would take a whole budget, and each hop would still decode it.
 - Assuming the worst expansion instead of counting. Every message above 10 KB would then wait for a permit.
 
-With a heap of 345 MiB, the original 600 deliveries took 53 s, and three times as many took 167 s. No node exited. The peak heap was not measured.
+With a heap of 345 MiB, the original 600 deliveries took 53 s, and three times as many took 167 s. No node exited. [memory-bounds](memory-bounds.md) has the peak heap of later runs.
 
 ## Other places
 
 | Place | Was | Now |
 |---|---|---|
 | A broadcast's payload | Kept its whole row, with up to 10,000 receivers, and was charged without them | Is copied |
-| A procedure's messages, and so a child process's reply | No limit on fields | The 1,000,000 fields of a request, for all conditional writes of a transaction |
+| A procedure's messages, and so a child process's reply | No limit on fields | The 1,000,000 fields of a request, for all conditional writes of a transaction. That did not bound [concurrent replies](procedure_writes_exhaust_heap.md) |
 | The entry that a new sender keeps until its turn | 50,000 senders of 16 KiB | An eighth of the budget; later senders read their outbox |
 | `Sender.startQuery` | One listing for each 256 KiB of the budget, though one may read 16 MiB and create 20,000 streams | One for each 8 MiB, and at least two |
 | Timed-out writes at a leader | Stayed in the replies and in the queues for permits, uncounted | Are dropped at the next tick |

@@ -13,6 +13,9 @@ Sharing alone is not enough, because distinct ranges can each cover most of an e
 decoded entries for as long as the queue lasts, with no bound. The history is already bounded. The first version charged much more, and starved ordinary watches
 ([watch_budget_starves_watches](watch_budget_starves_watches.md)).
 
+**Other places.** Ranges that match nothing are charged for their comparisons, and a read of the history uses the same selector and budget. Range deletes are in
+[clipped_range_deletes_exhaust_heap](clipped_range_deletes_exhaust_heap.md).
+
 **Cost.** With many distinct ranges, a large entry reaches about 11 million mutations' worth of watches a second. One that the history has dropped by then ends its watch with `POSITION_TOO_OLD`.
 
 **Tests.** `WatchRegistryTest.watchesOfEqualRangesShareOneSelection` and `boundsTheMutationsThatItSelectsInATickAndServesEveryWatchLater`.

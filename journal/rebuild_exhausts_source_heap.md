@@ -12,6 +12,9 @@
 - A sent chunk counts at its uncompressed size until it is acknowledged: 16 MiB for one receiver and the budget for all, plus one item.
 - `ChunkReceiver` drops a chunk when the compressed ones fill their budget. It reserves the size in the frame's header before it decodes, and releases it when the store has the records.
 
+**Other places.** Tails, rows and the receiver are covered above. Fetches and snapshots use the same queue. The restarts after dropped frames are in
+[slow_link_rebuild_repeats_copies](slow_link_rebuild_repeats_copies.md).
+
 **Options.** One budget for reads and unacknowledged chunks would have made each large read wait for every acknowledgement, also from a receiver that has failed.
 Reserving for a large item in every read would have left one read at a time on a small heap.
 

@@ -13,6 +13,12 @@ the same error, at a majority at once, and all of them would set intact data asi
 The next start reads that whole file. If that fails too, although the device has taken writes in between, the data is set aside. This covers page files, the WAL and RocksDB's files,
 in a start and later.
 
+**Checked on real processes.** strace failed every read of one kind of file with `EIO`: page files, table files, `MANIFEST`, `CURRENT`, `IDENTITY`, WAL segments and `log-id`.
+Each time the first start ended, the second set the data aside, and the node rejoined with all rows.
+
+A file that cannot be opened, and an unreadable `FORMAT`, still refuse each start with an error (by reading). The first has the same exception as a wrong permission or a lack of descriptors,
+which must cost no data. Without the second, the node cannot know that the directory is its own to move.
+
 **Cost.** One restart before a bad sector leads to a rebuild.
 
 **Tests.** `GroupStoreTest.reportsSegmentThatHasLostOnlyPaddingAsDamaged`, and `DiskStorageTest.reportsReadErrorAsDamageOnlyIfItOutlastsARestart` for a lasting and a passing error.

@@ -1,6 +1,6 @@
-# forwarded_large_response_times_out
+# large_forwarded_read_never_completes
 
-**Found by** an independent model reading the forwarding code, and then shown on real processes.
+**Found by** an independent model reading the forwarding code. Another, testing the clients, showed it with a read-only transaction.
 
 **Symptom.** With links of 2 MB/s, a read of 15 MB at a witness site failed with `UNAVAILABLE` after 3.5 s, although its timeout was 60 s. Each repeat did the same.
 The Java client then reads from another site, but a gRPC client and a read-only transaction cannot.
@@ -12,6 +12,8 @@ and the serving node refused the second because that link was full.
 its timeout by that size at 1 MB/s, the rate that it assumes for calls, and never beyond the call's own deadline. This covers watches and large results too.
 
 **Options.** Allowing for the largest possible response needs no message, but a read of 16 small rows would then wait 19 s after a lost frame.
+
+**Other places.** Pinned pages of downloads and mail lists use the same forward, and the notice counts the responses that are queued before them. A read that is not repeated creates no second pin.
 
 **Limits.** Below 1 MB/s, or if the call was forwarded twice, a large response can still be too late.
 

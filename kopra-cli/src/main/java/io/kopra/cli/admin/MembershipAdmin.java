@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -200,7 +201,10 @@ public final class MembershipAdmin {
             throws InterruptedException {
         while (true) {
             View view = fetcher.fetchView();
+            // A forced node may be rebuilt under a new member id.
             Member waiting = members.stream()
+                    .map(member -> Objects.requireNonNullElse(
+                            ShardRecords.findMemberByName(view.shardMap(), member.getNodeName()), member))
                     .filter(member -> !view.isServing(member))
                     .findFirst()
                     .orElse(null);

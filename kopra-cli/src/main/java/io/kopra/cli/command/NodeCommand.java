@@ -7,6 +7,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.cli.admin.MembershipAdmin;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -119,6 +121,25 @@ public final class NodeCommand {
         }
     }
 
+    /** A recovery waits for each survivor, which may hold the only copy of a commit. Only another one gives that up. */
+    static void checkRecoveryIsUnaffected(View view, MembershipChange.Builder change) {
+        ShardMap shardMap = view.shardMap();
+        String nodeName = change.hasReplace() ? change.getReplace().getNodeName() : change.getDecommission();
+        Member member = ShardRecords.findMemberByName(shardMap, nodeName);
+        if (member != null
+                && !view.hasData(member)
+                && (member.getMemberId() == shardMap.getRecoveryMemberId()
+                        || shardMap.getShardsList().stream()
+                                .filter(Shard::getIsRecovering)
+                                .flatMapToInt(ShardRecords::streamSourceIds)
+                                .anyMatch(memberId -> memberId == member.getMemberId()))) {
+            throw new CommandException(
+                    "INVALID_REQUEST",
+                    "An unfinished recovery needs the data of node %s. Start it, or first give its data up with `kopra node recover %s`"
+                            .formatted(nodeName, nodeName));
+        }
+    }
+
     abstract static class ChangeCommand implements KopraCommand {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
@@ -133,7 +154,9 @@ public final class NodeCommand {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
                 View view = admin.fetchView();
-                ShardMap changed = admin.submitChange(view, createChange(admin, view));
+                MembershipChange.Builder change = createChange(admin, view);
+                checkRecoveryIsUnaffected(view, change);
+                ShardMap changed = admin.submitChange(view, change);
                 return describeNodes(
                         waits
                                 ? admin.awaitSettledMap(
@@ -232,7 +255,13 @@ public final class NodeCommand {
                 if (!acceptsDataLoss && !members.isEmpty()) {
                     throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(view, members));
                 }
-                return describeNodes(admin.forceStart(members));
+                View result = admin.forceStart(members);
+                members.stream()
+                        .filter(member -> !result.hasData(member))
+                        .forEach(member -> terminal.printProgress(
+                                Text.escapeText("Node %s has set its data aside, and is rebuilt from its peers"
+                                        .formatted(member.getNodeName()))));
+                return describeNodes(result);
             }
         }
 
@@ -279,9 +308,16 @@ public final class NodeCommand {
         MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
             ShardMap shardMap = view.shardMap();
             Set<Integer> lostIds = findLostIds(view);
+            // An invited member has no data. A repeat of this command names only such members, and changes nothing.
+            shardMap.getMembersList().stream()
+                    .filter(member -> member.getState() == MemberState.INVITED)
+                    .forEach(member -> lostIds.remove(member.getMemberId()));
             MembershipChange.Builder change = MembershipChange.newBuilder()
                     .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds));
-            List<Integer> shards = ShardRecords.listShardsLosingMajority(shardMap, lostIds);
+            Set<Integer> shards = new TreeSet<>(ShardRecords.listShardsLosingMajority(shardMap, lostIds));
+            IntStream.range(0, shardMap.getShardsCount())
+                    .filter(shard -> shardMap.getShards(shard).getIsRecovering())
+                    .forEach(shards::add);
             if (shards.isEmpty() && !ShardMaps.needsTakeover(shardMap, change.build())) {
                 throw new CommandException(
                         "INVALID_REQUEST",
@@ -320,14 +356,14 @@ public final class NodeCommand {
             return lostIds;
         }
 
-        private static String describeRisk(ShardMap shardMap, List<Integer> shards, Set<Integer> lostIds) {
+        private static String describeRisk(ShardMap shardMap, Set<Integer> shards, Set<Integer> lostIds) {
             long emptyCount = shards.stream()
                     .filter(shard ->
                             ShardRecords.countSources(shardMap.getShards(shard), id -> !lostIds.contains(id)) == 0)
                     .count();
             return """
                     Nothing was changed. %d of %d shards have lost a majority, and %d of them every replica. In those shards:
-                    - acknowledged commits that only the lost nodes held are lost, and their positions are used again;
+                    - acknowledged commits that only the lost nodes held are lost, and positions jump;
                     - a group whose full replicas are all lost comes back empty;
                     - queued messages to or from their groups may be lost or applied twice.
                     The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss.""".formatted(shards.size(), shardMap.getShardsCount(), emptyCount);

@@ -55,6 +55,18 @@ class ForceStartTest {
                 .hasMessageContainingAll("The connection is closed", "not undone", "[c1, c2]");
     }
 
+    @Test
+    void returnsWhenAForcedNodeServesUnderANewMemberId() throws InterruptedException {
+        View rebuiltView = new View(
+                ShardMap.newBuilder()
+                        .addMembers(createMember(1).toBuilder().setMemberId(4))
+                        .build(),
+                Map.of(4, createStatus(4, NodeState.RUNNING, "")));
+
+        assertThat(MembershipAdmin.forceStart(List.of(createMember(1)), _ -> {}, () -> rebuiltView, Duration.ZERO))
+                .isSameAs(rebuiltView);
+    }
+
     private static Member createMember(int memberId) {
         return Member.newBuilder()
                 .setMemberId(memberId)
@@ -65,7 +77,7 @@ class ForceStartTest {
     /** Returns a view in which c1 and c2 serve, and c3 has {@code state} and {@code waitingReason}. */
     private static View createView(NodeState state, String waitingReason) {
         return new View(
-                ShardMap.getDefaultInstance(),
+                ShardMap.newBuilder().addAllMembers(MEMBERS).build(),
                 Map.of(
                         1, createStatus(1, NodeState.RUNNING, ""),
                         2, createStatus(2, NodeState.RUNNING, ""),

@@ -76,6 +76,8 @@ public final class StartupCheck {
 
     private long quorumNanos = Long.MAX_VALUE;
     private int queryCount;
+    private long nextMapRequestNanos;
+    private int polledMemberCount;
     private boolean isFinished;
     private boolean isForced;
     private long majorityNanos = Long.MAX_VALUE;
@@ -255,6 +257,13 @@ public final class StartupCheck {
         if (newerMap != null && !isFinished) {
             adoptShardMap(ProvisionalMaps.selectMap(shardMap, newerMap));
         }
+        if (frame.getShardMapVersion() > shardMap.getVersion()
+                && frame.getSenderMemberId() != ShardRecords.NO_MEMBER
+                && !isFinished
+                && runtime.getNowNanos() >= nextMapRequestNanos) {
+            nextMapRequestNanos = runtime.getNowNanos() + runtime.intervals().getTickNanos();
+            requestShardMap(frame.getSenderAddress());
+        }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             Handshake handshake = message.getHandshake();
             if (handshake.hasProgressQuery()) {
@@ -354,6 +363,13 @@ public final class StartupCheck {
             sender.sendHandshake(
                     peer.getAddress(), shardMap, Handshake.newBuilder().setProgressQuery(query));
         }
+        if (lacksMajority()) {
+            // All peers may have been replaced, and no member contacts a node that was removed.
+            Member polled = shardMap.getMembers(Math.floorMod(polledMemberCount++, shardMap.getMembersCount()));
+            if (polled.getMemberId() != getMemberId() && !listPeers().contains(polled)) {
+                requestShardMap(polled.getAddress());
+            }
+        }
         if (!isFinished && isQuorumOverdue()) {
             sender.sendToControllers(
                     shardMap,
@@ -365,6 +381,12 @@ public final class StartupCheck {
         }
         long delayNanos = runtime.intervals().getTickNanos() / (++queryCount <= FAST_QUERY_COUNT ? 4 : 1);
         runtime.timers().scheduleAfter(delayNanos, this::repeatQueries);
+    }
+
+    /** The answer carries any newer map. With no run id, the query announces no restart, and its answer is not counted. */
+    private void requestShardMap(String address) {
+        sender.sendHandshake(
+                address, shardMap, Handshake.newBuilder().setProgressQuery(ProgressQuery.getDefaultInstance()));
     }
 
     private void passIfComplete() {

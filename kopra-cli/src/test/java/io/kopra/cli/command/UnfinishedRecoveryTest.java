@@ -1,0 +1,79 @@
+package io.kopra.cli.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kopra.api.proto.Join;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.cli.admin.MembershipAdmin;
+import io.kopra.cli.admin.MembershipAdmin.View;
+import io.kopra.client.AdminClient;
+import io.kopra.client.ClientConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** a1 and b1 have been declared lost and have not rejoined. c1 is the survivor. */
+class UnfinishedRecoveryTest {
+    private static final ShardMap SHARD_MAP = ShardMap.newBuilder()
+            .addMembers(createMember(3, "c1", MemberState.ACTIVE))
+            .addMembers(createMember(4, "a1", MemberState.INVITED))
+            .addMembers(createMember(5, "b1", MemberState.INVITED))
+            .addShards(Shard.newBuilder()
+                    .addAllMemberIds(List.of(4, 5, 3))
+                    .setJoiningSites(0b011)
+                    .addJoins(Join.newBuilder().setSite(0).setIsVacant(true))
+                    .addJoins(Join.newBuilder().setSite(1).setIsVacant(true))
+                    .setIsRecovering(true))
+            .build();
+
+    @Test
+    void refusalToReplaceAFailedSurvivorNamesTheCommandThatGivesItUp() {
+        View view = new View(SHARD_MAP, Map.of());
+
+        assertThatThrownBy(() -> NodeCommand.checkRecoveryIsUnaffected(view, createReplacement("c1")))
+                .hasMessageContaining("`kopra node recover c1`");
+        assertThatCode(() -> NodeCommand.checkRecoveryIsUnaffected(view, createReplacement("a1")))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void repeatedRecoveryIsAcceptedAndDeclaresNoMemberLost() {
+        View view = new View(
+                SHARD_MAP, Map.of(3, NodeStatus.newBuilder().setMemberId(3).build()));
+        NodeCommand.Recover command = new NodeCommand.Recover();
+        command.lostNames = Set.of("a1", "b1");
+        try (AdminClient client =
+                new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
+            MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
+            assertThatThrownBy(() -> command.createChange(admin, view))
+                    .hasMessageContainingAll("1 of 1 shards have lost a majority", "positions jump");
+
+            command.acceptsDataLoss = true;
+
+            assertThat(command.createChange(admin, view).getDeclareLost().getMemberIdsList())
+                    .isEmpty();
+        }
+    }
+
+    private static MembershipChange.Builder createReplacement(String nodeName) {
+        return MembershipChange.newBuilder().setReplace(Replacement.newBuilder().setNodeName(nodeName));
+    }
+
+    private static Member createMember(int memberId, String nodeName, MemberState state) {
+        return Member.newBuilder()
+                .setMemberId(memberId)
+                .setNodeName(nodeName)
+                .setState(state)
+                .build();
+    }
+}

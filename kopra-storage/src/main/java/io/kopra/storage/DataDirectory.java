@@ -2,6 +2,7 @@ package io.kopra.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -25,10 +26,10 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class DataDirectory implements Closeable {
     private static final String FORMAT_FILE = "FORMAT";
-    private static final String FORMAT = "kopra-data 4";
+    private static final String FORMAT = "kopra-data 5";
 
-    /** Format 4 only adds fields and rows to this one, which release 0.2.0 would ignore. */
-    private static final String COMPATIBLE_FORMAT = "kopra-data 3";
+    /** The current format only adds fields and rows to these, which their releases would ignore. */
+    private static final List<String> COMPATIBLE_FORMATS = List.of("kopra-data 3", "kopra-data 4");
 
     private static final String MIGRATED_FORMAT = "kopra-data 1";
 
@@ -117,10 +118,14 @@ public final class DataDirectory implements Closeable {
         }
         try (var input = Files.newInputStream(openPath.resolve(FORMAT_FILE))) {
             String format = new String(input.readNBytes(MAX_FORMAT_BYTES), UTF_8).strip();
-            if (!List.of(MIGRATED_FORMAT, COMPATIBLE_FORMAT, FORMAT).contains(format)) {
-                throw new IOException(
-                        "The data directory %s has format '%s', but this build reads only '%s', '%s' and '%s'"
-                                .formatted(path, format, MIGRATED_FORMAT, COMPATIBLE_FORMAT, FORMAT));
+            List<String> knownFormats = ImmutableList.<String>builder()
+                    .add(MIGRATED_FORMAT)
+                    .addAll(COMPATIBLE_FORMATS)
+                    .add(FORMAT)
+                    .build();
+            if (!knownFormats.contains(format)) {
+                throw new IOException("The data directory %s has format '%s', but this build reads only %s"
+                        .formatted(path, format, knownFormats));
             }
             return format;
         }

@@ -40,8 +40,8 @@ class DataDirectoryTest {
 
     @Test
     void refusesUnknownFormat() throws IOException {
-        Files.writeString(path.resolve("FORMAT"), "kopra-data 5\n");
-        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("has format 'kopra-data 5'");
+        Files.writeString(path.resolve("FORMAT"), "kopra-data 6\n");
+        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("has format 'kopra-data 6'");
     }
 
     @Test
@@ -49,7 +49,7 @@ class DataDirectoryTest {
         Files.createFile(path.resolve("LOCK"));
         Files.writeString(path.resolve("FORMAT.tmp"), "kop");
         DataDirectory.open(path).close();
-        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 4");
+        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 5");
     }
 
     @Test

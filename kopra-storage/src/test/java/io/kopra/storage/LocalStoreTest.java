@@ -269,7 +269,7 @@ class LocalStoreTest {
         assertThat(listStoreFiles("")).hasSameElementsAs(expectedFiles);
 
         openStore().close();
-        assertThat(formatFile).hasContent("kopra-data 4");
+        assertThat(formatFile).hasContent("kopra-data 5");
     }
 
     @Test

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(ints = {1, 3})
+@ValueSource(ints = {1, 3, 4})
 class DataFixtureTest {
     @Parameter
     int formatVersion;
@@ -71,7 +71,7 @@ class DataFixtureTest {
         cluster.forceStartNodes("a", "b");
 
         assertCommittedData("a", 2);
-        assertThat(directory.resolve("a/FORMAT")).hasContent("kopra-data 4");
+        assertThat(directory.resolve("a/FORMAT")).hasContent("kopra-data 5");
     }
 
     @Test
@@ -83,9 +83,9 @@ class DataFixtureTest {
 
     @Test
     void refusesAnUnknownFormatVersionByNameAndKeepsTheData() throws IOException {
-        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 5\n");
+        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 6\n");
 
-        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 5", "kopra-data 4");
+        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 6", "kopra-data 5");
         assertThat(directory.resolve("a/data/wal")).isNotEmptyDirectory();
     }
 

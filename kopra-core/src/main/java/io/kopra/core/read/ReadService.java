@@ -101,7 +101,7 @@ public final class ReadService {
                             replica, voters, call.getOrigin().declinedSites()));
         } else if (consistency == Consistency.SNAPSHOT) {
             forwarder.forwardToFullSite(call, voters, replica.getPlacement());
-        } else {
+        } else if (!call.tryAwaitJump()) {
             serveCurrentRead(replica, voters, call);
         }
     }

@@ -3,7 +3,6 @@ package io.kopra.core.routing;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
-import io.kopra.core.cluster.PendingJumps;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
@@ -63,23 +62,30 @@ public final class CallTable {
         return runtime.getNowNanos();
     }
 
+    /** Only its replica shows whether a read of a minimum position must wait for a jump. */
     void routeCall(PendingCall call) {
-        if (!awaitsJump(call)) {
+        if (call.getRequest().getRead().getConsistency() == Consistency.AT_LEAST || !tryAwaitJump(call)) {
             router.accept(call);
-            return;
+        }
+    }
+
+    boolean tryAwaitJump(PendingCall call) {
+        if (!awaitsJump(call)) {
+            return false;
         }
         if (blockedCalls.isEmpty()) {
             runtime.timers().scheduleAfter(runtime.intervals().getLingerNanos(), this::routeBlockedCalls);
         }
         blockedCalls.add(call);
+        return true;
     }
 
-    /** Before a jump, a snapshot shows only positions that the surviving history has always had. */
+    /** A snapshot shows only a position that the surviving history has always had, so it does not wait. */
     private boolean awaitsJump(PendingCall call) {
-        PendingJumps jumps = topology.getPendingJumps();
-        return jumps.blocksGroup(call.getShard(), call.getRequest().getGroupId())
+        return topology.getPendingJumps()
+                        .blocksGroup(call.getShard(), call.getRequest().getGroupId())
                 && topology.findVotersIfVoting(call.getShard()) != null
-                && (needsMajority(call) || jumps.isUnconfirmed(call.getShard()));
+                && needsMajority(call);
     }
 
     private void routeBlockedCalls() {

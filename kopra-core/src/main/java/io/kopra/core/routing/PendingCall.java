@@ -150,6 +150,11 @@ public final class PendingCall extends IndexedSet.Element {
         }
     }
 
+    /** Returns whether the call's shard waits for a position jump. The call is then routed again later. */
+    public boolean tryAwaitJump() {
+        return table.tryAwaitJump(this);
+    }
+
     public static Response createErrorResponse(ErrorCode code, String message) {
         return Response.newBuilder()
                 .setError(KopraException.createError(code, message))

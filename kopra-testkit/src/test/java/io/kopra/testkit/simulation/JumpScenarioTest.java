@@ -303,6 +303,21 @@ class JumpScenarioTest {
     }
 
     @Test
+    void shardThatWaitsForAJumpServesOnlyTheMinimumPositionsThatItHas() {
+        long position = script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.dropMessages(message -> !message.body().groupId().equals(GROUP_ID));
+        ALL_SITES.forEach(site -> script.getMachine(site).cutPower().run());
+        script.runUntil(() -> ALL_SITES.stream().allMatch(this::isRunning));
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(readAtLeast(A, position).getPosition()).isEqualTo(position);
+        assertThat(readAtLeast(A, position + 1).getError().getMessage()).contains("waits for a position jump");
+        heal.run();
+        script.auditCluster();
+    }
+
+    @Test
     void positionsPassThoseOfSeveralLostJumps() {
         List<Runnable> restarts = stopSites(ALL_SITES);
         List<MachineData.Backup> backups = createBackups(ALL_SITES);

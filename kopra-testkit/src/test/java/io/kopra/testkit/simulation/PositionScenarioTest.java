@@ -106,17 +106,11 @@ class PositionScenarioTest {
 
     @Test
     void recoveryDoesNotAdoptATailThatFollowsAReplacedEntry() {
-        Runnable healMessages =
-                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
-        for (int writeCount = 0; writeCount < 5; writeCount++) {
-            script.submit(A, script.createWrite(GROUP_ID));
-        }
-        script.runFor(LEASE_NANOS / 10);
-        Runnable restart = script.getMachine(A).killProcess();
-        healMessages.run();
+        Runnable restart = stopLeaderWithTail();
         long position = script.commitWrite(B);
-        healMessages = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
-                && (sent.isAccept() || sent.message().hasPrepare()));
+        Runnable healMessages =
+                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
+                        && (sent.isAccept() || sent.message().hasPrepare()));
         restart.run();
         script.runFor(LEASE_NANOS);
         script.runUntil(() -> script.getMachine(A).sumCounters().get("learned_entries") > 0);
@@ -136,6 +130,48 @@ class PositionScenarioTest {
         assertThat(script.readCount(GROUP_ID, A))
                 .as("the count of applied writes")
                 .isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(name = "recover_adopts_superseded_tail", failure = "the count of applied writes")
+    void recoveryDoesNotJoinTheTailOfOneSurvivorToADifferentEntryOfAnother() {
+        Runnable restart = stopLeaderWithTail();
+        Runnable healMessages = script.dropMessages(
+                sent -> sent.body().groupId().equals(GROUP_ID) && sent.receiverSite() == B && sent.isAccept());
+        long position = script.commitWrite(C);
+        submitWatch(B, position);
+        script.runFor(LEASE_NANOS / 2);
+        assertThat(script.describeReplica(GROUP_ID, B).getCommitPosition()).isEqualTo(position);
+
+        script.cluster.removeObserver(script.testbed.checker());
+        List.of(C, D, E)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        healMessages.run();
+        healMessages = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        restart.run();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(3, 4, 5));
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+        healMessages.run();
+
+        assertThat(script.readCount(GROUP_ID, A))
+                .as("the count of applied writes")
+                .isEqualTo(1);
+    }
+
+    /** Kills A while only it has accepted five writes, and returns its restart. */
+    private Runnable stopLeaderWithTail() {
+        Runnable healMessages =
+                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        for (int writeCount = 0; writeCount < 5; writeCount++) {
+            script.submit(A, script.createWrite(GROUP_ID));
+        }
+        script.runFor(LEASE_NANOS / 10);
+        Runnable restart = script.getMachine(A).killProcess();
+        healMessages.run();
+        return restart;
     }
 
     /** A witness that is cut off never learns the offset, so only the time bounds it. */

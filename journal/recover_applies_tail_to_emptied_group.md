@@ -43,11 +43,7 @@ On the unfixed code, 15 of the first 30 seeds fail.
 ## Other places
 
 - Old rows from a lagging replica: the same skip. See [recover_outbox_count_halts_majority](recover_outbox_count_halts_majority.md).
-- A deposed leader that learned a committed entry kept the rest of its own tail, because every majority outranks that tail. If the majority was lost before the new leader's
-  next `Accept`, the recovery adopted it on top of a different entry. No seed showed that; `PositionScenarioTest.recoveryDoesNotAdoptATailThatFollowsAReplacedEntry` does. A replica that learns a
-  different entry now discards the rest (`Replica.findSupersededPosition`). The record says so with an empty copied tail, so earlier WALs replay as before. The promise in that record deposes the tail's ballot.
-- By reading, one case remains with five sites: one survivor has that tail and has learned nothing, and another has learned the entry and accepted nothing in its ballot. Entries do not name their
-  predecessors, so the election cannot tell that the two logs differ.
+- A deposed leader's tail: see [recover_adopts_superseded_tail](recover_adopts_superseded_tail.md).
 - Groups that an earlier recovery has mixed cannot be told from intact ones, so they are not repaired. Restore them from a backup.
 
 ## Cost

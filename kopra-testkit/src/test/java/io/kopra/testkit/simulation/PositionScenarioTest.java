@@ -133,7 +133,6 @@ class PositionScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "recover_adopts_superseded_tail", failure = "the count of applied writes")
     void recoveryDoesNotJoinTheTailOfOneSurvivorToADifferentEntryOfAnother() {
         Runnable restart = stopLeaderWithTail();
         Runnable healMessages = script.dropMessages(

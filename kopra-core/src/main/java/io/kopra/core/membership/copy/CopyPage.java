@@ -7,6 +7,7 @@ import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.ChosenState;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,23 @@ final class CopyPage {
                     .filter(header -> !header.getLacksRows())
                     .mapToLong(GroupHeader::getCommitPosition)
                     .reduce(1, Math::max));
+        }
+
+        /**
+         * Returns the latest state that a source has committed inside the tail of source {@code index}, with entries after it.
+         * Without rows, a state is that of the commit position only if its entry is retained.
+         */
+        Optional<ChosenState> findChosenState(int index) {
+            return Arrays.stream(headers)
+                    .filter(header -> header.getCommitPosition() > headers[index].getCommitPosition()
+                            && header.getCommitPosition() < headers[index].getLastPosition()
+                            && (!header.getLacksRows() || header.getStablePosition() < header.getCommitPosition()))
+                    .max(Comparator.comparingLong(GroupHeader::getCommitPosition))
+                    .map(header -> ChosenState.newBuilder()
+                            .setPosition(header.getCommitPosition())
+                            .setState(header.getState())
+                            .setPromisedBallot(ReplicaCodec.getPromisedBallot(header))
+                            .build());
         }
 
         /** Returns the index of the first header that matches {@code filter}, or {@link #NO_SOURCE}. */
@@ -220,6 +239,9 @@ final class CopyPage {
                         .setRequestsRows(mustHoldRows(group));
                 if (mustGiveUpRows(group)) {
                     pulledGroup.setLostState(localVoter.applyJump(replica, replica.getState()));
+                }
+                if (topology.getShardMap().getShards(replica.getShard()).getIsRecovering()) {
+                    group.findChosenState(index).ifPresent(pulledGroup::setChosenState);
                 }
                 pulled.add(pulledGroup.build());
             }

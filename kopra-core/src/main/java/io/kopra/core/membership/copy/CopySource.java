@@ -9,14 +9,17 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.ChosenState;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.CopyProgress;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.GroupHeader;
+import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.ListedHeader;
@@ -38,13 +41,16 @@ import io.kopra.core.runtime.RequestIds;
 import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,8 +154,41 @@ public final class CopySource {
         }
         if (request.hasListHeaders()) {
             listHeaders(joiner, request);
+        } else if (request.getPullGroups().getGroupsList().stream().anyMatch(PulledGroup::hasChosenState)) {
+            checkTails(joiner, request.toBuilder());
         } else {
             pullGroups(new StreamKey(joiner.getMemberId(), request.getShard()), request);
+        }
+    }
+
+    /** Compares each group's tail with its {@code chosen_state}, and then handles the request without those fields. */
+    private void checkTails(Member joiner, CopyRequest.Builder request) {
+        List<PulledGroup.Builder> groups = request.getPullGroupsBuilder().getGroupsBuilderList().stream()
+                .filter(PulledGroup.Builder::hasChosenState)
+                .toList();
+        Set<String> uncheckedIds =
+                groups.stream().map(PulledGroup.Builder::getGroupId).collect(Collectors.toCollection(HashSet::new));
+        for (PulledGroup.Builder group : groups) {
+            replicas.withReplica(group.getGroupId(), replica -> {
+                discardTailIfSuperseded(replica, group.getChosenState());
+                group.clearChosenState();
+                if (uncheckedIds.remove(group.getGroupId()) && uncheckedIds.isEmpty()) {
+                    handleRequest(joiner, request.build());
+                }
+            });
+        }
+    }
+
+    /** A higher ballot has chosen a different entry. Every majority outranks this tail, but the survivors of one may not. */
+    private void discardTailIfSuperseded(Replica replica, ChosenState chosen) {
+        long position = chosen.getPosition();
+        if (position > replica.getCommitPosition()
+                && position <= replica.getLastPosition()
+                && Ballots.isHigher(chosen.getPromisedBallot(), replica.getAcceptedBallot())
+                && !replica.getStateAt(position).equals(chosen.getState())) {
+            GroupRecord.Builder record = GroupRecord.newBuilder().setPromisedBallot(chosen.getPromisedBallot());
+            record.getCopiedTailBuilder().setBallot(replica.getAcceptedBallot()).setFirstPosition(position);
+            replicaLog.logRecord(replica, record);
         }
     }
 

@@ -57,3 +57,4 @@ The [wait for older leases](k5_position_decreases_during_jump.md) is no longer n
 `JumpScenarioTest` has the undecided commit, the lagging snapshot, a deposed leader's tail, an isolated reader, and each kind of first request. `PositionScenarioTest.snapshotOfAnEmptiedGroupHasANewPosition` has the recovery.
 
 The simulator already made such schedules, but removed the offsets before every check. Its new check `position order` compares them. On the old code it fails 22 of seeds 1 to 300, first seed 10.
+Seeds 1 to 800 pass now, and so does the fault campaign that found the bug.

@@ -20,7 +20,7 @@ lookup of any group overwrote it. `ResultEraser` took a key of no known row spac
 | In the scrubber's visit | Up to a scrub interval late, so `erase-deleted` after an upgrade would miss the results |
 | A flag in `LastDeletion` | An entry for every deleted group, although almost none is affected |
 
-The scan runs in the background after the first start. An `erase-deleted` before its end does not wait for it. Backups that 0.2.0 wrote keep their results.
+The scan runs in the background after the first start. An `erase-deleted` before its end fails, and says what remains. Backups that 0.2.0 wrote keep their results.
 
 ## Other reused buffers
 

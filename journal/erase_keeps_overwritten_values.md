@@ -18,3 +18,15 @@ Single deleted rows and old values have no such deadline.
 **Cost.** Cleaning folds a shard log that has tombstones.
 
 **Tests.** `HiddenRowsTest.erasesOverwrittenValueWhoseLeafFollowsADeletedRange` and `erasesDeletedLogEntryByAgeAlthoughSmallSegmentsAreMerged`.
+
+**The seven days on real processes.** Three nodes ran under libfaketime, with steps of two hours, and every file was searched for a deleted group's values each day. The daily pass over the WAL
+followed the monotonic clock, and now follows the wall clock like the age of a file.
+
+| Values were in | Gone on day |
+|---|---|
+| The WAL, shard logs and RocksDB, after an outage | 1 |
+| A mostly live page file, while small files were merged | 4 |
+| The same on an idle node | 5 |
+
+**What 0.2.0 left.** Four clusters were damaged by 0.2.0, erased by it in vain, and upgraded. They then had no old value of a finished backup, no partial snapshot, no result of a deleted group in a backup, and no dead letter
+from a group itself.

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -222,6 +223,19 @@ class DiskStorageTest {
             Thread.sleep(100);
         }
         assertThat(fatalError).isNotDone();
+    }
+
+    /** RocksDB waits for that much free space before it recovers from a full disk. */
+    @Test
+    void hasNoWriteBufferAboveTheSpaceThatCheckpointsLeave() throws Exception {
+        assertThat(readFiles(path.resolve("data/store")).entrySet().stream()
+                        .filter(file -> file.getKey().toString().startsWith("OPTIONS-"))
+                        .flatMap(file -> Pattern.compile("\\swrite_buffer_size=([0-9]+)")
+                                .matcher(file.getValue().toStringUtf8())
+                                .results())
+                        .map(match -> Long.valueOf(match.group(1))))
+                .isNotEmpty()
+                .allMatch(sizeBytes -> sizeBytes <= 8 << 20);
     }
 
     @Test

@@ -265,6 +265,11 @@ public final class Node implements CallHandler {
                 : running.getRoles().calls.getSlowRequests().drainDescriptions();
     }
 
+    /** Returns whether this node has removed the deleted data that release 0.2.0 may have kept in live rows. */
+    public boolean hasCollectedLeftovers() {
+        return running != null && running.hasCollectedLeftovers();
+    }
+
     /** Returns the status, without the CPU time. */
     public NodeStatus getStatus() {
         NodeStatus.Builder status = NodeStatus.newBuilder()

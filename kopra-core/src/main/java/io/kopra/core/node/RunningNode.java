@@ -199,6 +199,10 @@ final class RunningNode implements Membership.Host {
         peerRecords.saveChanges();
     }
 
+    boolean hasCollectedLeftovers() {
+        return peerRecords.hasCollectedLeftovers();
+    }
+
     boolean isDiskVerified() {
         return topology.isDiskVerified();
     }

@@ -129,6 +129,12 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
             if (state != NodeState.RUNNING) {
                 throw new KopraException(ErrorCode.UNAVAILABLE, "The node is in state " + state);
             }
+            if (!node.hasCollectedLeftovers()) {
+                throw new KopraException(
+                        ErrorCode.UNAVAILABLE,
+                        "The node is still removing transaction results and partial copies that release 0.2.0 may have kept"
+                                + " for deleted groups; repeat the command later");
+            }
             CompletableFuture<?> _ = eraser.get().whenComplete((_, failure) -> {
                 if (failure == null) {
                     onResult.accept(EraseDeletedDataResponse.getDefaultInstance());

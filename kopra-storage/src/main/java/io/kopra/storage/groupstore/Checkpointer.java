@@ -117,7 +117,7 @@ final class Checkpointer {
      * @throws DiskFullException after undoing its work
      */
     void cleanSegments(List<Segment> victims) throws IOException {
-        segments.limitNewBytes(Long.MAX_VALUE);
+        segments.limitNewBytes(spaceBudget.computeWritableBytes());
         // Hidden rows move too, so the new segments must expire when the old ones would have.
         long creationMillis = victims.stream()
                 .mapToLong(victim -> victim.usage.creationMillis())

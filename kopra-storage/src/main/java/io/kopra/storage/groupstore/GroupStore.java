@@ -489,17 +489,19 @@ public final class GroupStore implements OrderedStore, Closeable {
         wasOutOfSpace = true;
         boolean isErasureStep = plan.victims().stream().anyMatch(Segment::needsErasure);
         boolean hasMovedVictims = false;
+        // A migration has checked its own space, and its checkpoints free none.
+        long maxBytes = hasFrozenAppendedRows ? Long.MAX_VALUE : spaceBudget.computeWritableBytes();
         try {
             if (!plan.foldsEagerly() || !spaceBudget.hasSpaceFor(memtable)) {
-                attempt.writeCheckpoint(plan, Long.MAX_VALUE);
+                attempt.writeCheckpoint(plan, maxBytes);
                 hasMovedVictims = true;
             } else {
                 try {
-                    attempt.writeCheckpoint(plan, spaceBudget.computeMaxBytes(plan.victims()));
+                    attempt.writeCheckpoint(plan, Math.min(maxBytes, spaceBudget.computeMaxBytes(plan.victims())));
                     hasMovedVictims = true;
                 } catch (DiskFullException e) {
                     // Eager folds also apply the older deltas, which no estimate includes.
-                    attempt.writeCheckpoint(CleaningPolicy.Plan.NONE, Long.MAX_VALUE);
+                    attempt.writeCheckpoint(CleaningPolicy.Plan.NONE, maxBytes);
                 }
             }
         } catch (DiskFullException e) {

@@ -65,6 +65,11 @@ final class SpaceBudget {
         return LongMath.saturatedAdd(freeBytes.getAsLong() - getCleaningBytes(), victimBytes);
     }
 
+    /** Returns the most that any checkpoint may write. It frees nothing until the index has had the space to flush. */
+    long computeWritableBytes() {
+        return freeBytes.getAsLong() - settings.segmentBytes() / 8;
+    }
+
     /** Returns the emptiest segments whose live pages fit in the free space, and in one new segment. */
     List<Segment> selectVictims() {
         List<Segment> candidates = segments.getLiveSegments().stream()
@@ -73,7 +78,7 @@ final class SpaceBudget {
                 .sorted(Comparator.comparingDouble(
                         segment -> (double) segment.usage.liveBytes() / segment.usage.pageBytes()))
                 .toList();
-        long remainingBytes = Math.min(freeBytes.getAsLong() / 8 * 7, getCleaningBytes());
+        long remainingBytes = Math.min(computeWritableBytes() / 8 * 7, getCleaningBytes());
         List<Segment> victims = new ArrayList<>();
         for (Segment candidate : candidates) {
             // An erasure would have to rewrite the pages of an erased segment again if they joined those of an unerased

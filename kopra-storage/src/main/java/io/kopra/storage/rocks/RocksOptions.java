@@ -41,7 +41,11 @@ final class RocksOptions implements AutoCloseable {
     /** The column family of format 1 that {@link RowMigration} empties. */
     static final byte[] FORMER_ROWS = "rows".getBytes(US_ASCII);
 
-    private static final long DEFAULT_WRITE_BUFFER_BYTES = 64 << 20;
+    /**
+     * After a flush has found no space, RocksDB resumes only when its largest write buffer's size is free, and until then no
+     * page file can be deleted. A larger batch still goes to one memtable, and each batch is flushed anyway.
+     */
+    static final long WRITE_BUFFER_BYTES = 4 << 20;
 
     /** Flushes are atomic, so writes stop at the lowest such limit of any column family. */
     private static final int MAX_MEMTABLE_COUNT = 3;
@@ -85,6 +89,7 @@ final class RocksOptions implements AutoCloseable {
         descriptors.add(new ColumnFamilyDescriptor(
                 RocksDB.DEFAULT_COLUMN_FAMILY,
                 registerResource(new ColumnFamilyOptions())
+                        .setWriteBufferSize(WRITE_BUFFER_BYTES)
                         .setTableFormatConfig(createTableFormat())
                         .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)));
         for (IndexTable table : IndexTable.values()) {
@@ -97,6 +102,7 @@ final class RocksOptions implements AutoCloseable {
                     FORMER_ROWS,
                     createUniversalOptions()
                             .setTableFormatConfig(createTableFormat())
+                            .setWriteBufferSize(WRITE_BUFFER_BYTES)
                             .setDisableAutoCompactions(true)));
         }
         return descriptors;
@@ -106,9 +112,9 @@ final class RocksOptions implements AutoCloseable {
         return table == IndexTable.ENTRIES;
     }
 
-    /** Returns enough free space for RocksDB to recover from a full disk. It waits for its largest write buffer's size. */
+    /** Returns enough free space for RocksDB to recover from a full disk. */
     long getRecoveryBytes() {
-        return DEFAULT_WRITE_BUFFER_BYTES + memtableBytes;
+        return WRITE_BUFFER_BYTES + memtableBytes;
     }
 
     long getMemoryUsageBytes() {
@@ -124,7 +130,7 @@ final class RocksOptions implements AutoCloseable {
                 // By default, files are merged at an age of 30 days, and so on the same day on all nodes of one age.
                 .setPeriodicCompactionSeconds(0)
                 .setTtl(0)
-                .setWriteBufferSize(memtableBytes)
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
                 .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);

@@ -119,6 +119,17 @@ class FullDiskTest {
         checkSpaceIsFreed();
     }
 
+    @Test
+    void leavesSpaceForTheFlushOfTheIndex() throws IOException {
+        int indexBytes = fixture.settings.segmentBytes() / 8;
+        fixture.directory.setCapacityBytes(fixture.measureFileBytes() + 2L * indexBytes);
+        fixture.applyWrites(List.of(new StoreWrite.Put(
+                Table.ROWS, StoreKeys.createGroupKey(2, "other"), TestBatches.createValue(0, 3 * indexBytes / 2))));
+        fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
+
+        assertThat(fixture.directory.measureFreeBytes()).isGreaterThanOrEqualTo(indexBytes);
+    }
+
     private void checkSpaceIsFreed() throws IOException {
         for (int second = 0; second < 30; second++) {
             fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);

@@ -206,8 +206,9 @@ public final class Retention {
                 lowestPosition = Math.min(lowestPosition, Math.max(positions[site], replica.getStablePosition()));
             }
         }
-        boolean waitsForAll =
-                placement.getPromotedSites() == 0 && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES;
+        boolean waitsForAll = placement.getPromotedSites() == 0
+                && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES
+                && replica.getActivity().blockedDeletePosition <= replica.getStablePosition();
         return Math.max(replica.getStablePosition(), waitsForAll ? lowestPosition : majorityPosition);
     }
 

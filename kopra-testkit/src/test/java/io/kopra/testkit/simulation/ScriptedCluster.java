@@ -105,8 +105,12 @@ final class ScriptedCluster {
 
     /** Creates a cluster with {@code nodeCounts} nodes in its sites, and starts none. */
     ScriptedCluster(Timing timing, List<Integer> nodeCounts) {
+        this(timing, nodeCounts, 0);
+    }
+
+    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, int witnessOnlySites) {
         ClusterSettings settings = new ClusterSettings(
-                new ClusterSettings.Topology(nodeCounts, 0, 4),
+                new ClusterSettings.Topology(nodeCounts, witnessOnlySites, 4),
                 timing,
                 new Capacity(1_000, 1 << 20, 64 << 10, 64 << 10),
                 ReadPolicy.ADAPTIVE,
@@ -133,7 +137,12 @@ final class ScriptedCluster {
     }
 
     static ScriptedCluster startWithGroup(Timing timing) {
-        ScriptedCluster script = new ScriptedCluster(timing);
+        return startWithGroup(timing, 0);
+    }
+
+    /** {@code witnessOnlySites} is a bit mask by site index. */
+    static ScriptedCluster startWithGroup(Timing timing, int witnessOnlySites) {
+        ScriptedCluster script = new ScriptedCluster(timing, List.of(1, 1, 1, 1, 1), witnessOnlySites);
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
         script.createGroups(List.of(GROUP_ID));

@@ -57,6 +57,10 @@ function executeRequest(client: KopraClient, request: Request): Promise<Response
   );
 }
 
+function isFinalRefusal(code: string, position: number): boolean {
+  return FINAL_CODES.includes(code) || (code === "PERMISSION_DENIED" && position !== 0);
+}
+
 /** Resends the write with one id until it is decided, so it applies at most once. Returns its position. */
 async function commitWrite(client: KopraClient, conditionalWrite: ConditionalWrite): Promise<number> {
   const transactionId = generateTransactionId();
@@ -68,7 +72,7 @@ async function commitWrite(client: KopraClient, conditionalWrite: ConditionalWri
     if (response instanceof Error) {
       failure = response.message;
       isResend = true;
-    } else if (response.error === null || FINAL_CODES.includes(response.error.code) || (!isResend && PERSISTENT_CODES.includes(response.error.code))) {
+    } else if (response.error === null || isFinalRefusal(response.error.code, response.position) || (!isResend && PERSISTENT_CODES.includes(response.error.code))) {
       return checkResponse(response).position;
     } else {
       failure = response.error.message;

@@ -55,6 +55,8 @@ def execute_request(stub: KopraStub, request: api.Request) -> api.Response:
             code = response.error.code
             if not response.HasField("error") or code in FINAL_CODES:
                 return response
+            if code == api.PERMISSION_DENIED and response.position != 0:
+                return response
             if code in PERSISTENT_CODES and not request.commit.is_resend:
                 return response
             failure, is_undecided = response.error.message, code == api.OUTCOME_UNKNOWN

@@ -40,7 +40,8 @@ public sealed interface CommitOutcome {
     }
 
     /**
-     * The write had no effect and never will.
+     * The write is not applied, and never will be unless the caller sends it again. With {@code TRANSACTION_UNDONE}, its
+     * messages may have been applied.
      *
      * @param position with {@code STALE_POSITION}, the group's latest position
      */

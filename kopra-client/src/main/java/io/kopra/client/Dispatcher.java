@@ -108,7 +108,25 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     private CompletableFuture<RetryState> submitUnchangedRequest(Request request, Deadline deadline) {
-        return submitOperation(new Operation(idClock.correctId(request), deadline, idClock::generateReplacementId));
+        CompletableFuture<RetryState> completion = submitOperation(createOperation(request, deadline));
+        ReadRequest read = request.getRead();
+        return read.getCreatesPin() || (read.getReleasesPin() && read.getQueriesCount() == 0)
+                ? completion.thenApply(this::releasePinOfFailedRead)
+                : completion;
+    }
+
+    private Operation createOperation(Request request, Deadline deadline) {
+        return new Operation(idClock.correctId(request), deadline, idClock::generateReplacementId);
+    }
+
+    /** No caller uses the pin that a failed first read has adopted, or that a failed release has left. */
+    private RetryState releasePinOfFailedRead(RetryState state) {
+        Response response = state.getResponse();
+        long pinId = state.getRequest().getRead().getPinId();
+        if (pinId != 0 && response.hasError() && response.getError().getCode() != ErrorCode.POSITION_TOO_OLD) {
+            handleUnusedPin(state.getRequest().getGroupId(), pinId);
+        }
+        return state;
     }
 
     /** Like {@link #submitRequest}. */
@@ -196,19 +214,16 @@ final class Dispatcher implements NodeEndpoint.Listener {
         router.adoptShardMap(shardMap);
     }
 
+    /** If this release fails too, the pin expires. */
     @Override
     public void handleUnusedPin(String groupId, long pinId) {
-        var unused = releasePin(groupId, pinId);
-    }
-
-    /** Like {@link #submitRequest}. If this fails, the pin expires. */
-    CompletableFuture<RetryState> releasePin(String groupId, long pinId) {
         ReadRequest release = ReadRequest.newBuilder()
                 .setConsistency(Consistency.PINNED)
                 .setPinId(pinId)
                 .setReleasesPin(true)
                 .build();
-        return submitRequest(Requests.createRead(groupId, release), Deadline.startTimeout(PIN_RELEASE_TIMEOUT));
+        var unused = submitOperation(
+                createOperation(Requests.createRead(groupId, release), Deadline.startTimeout(PIN_RELEASE_TIMEOUT)));
     }
 
     private static CompletableFuture<RetryState> rejectOperation(Operation operation, ErrorCode code, String message) {

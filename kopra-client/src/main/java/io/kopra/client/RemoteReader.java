@@ -48,9 +48,12 @@ final class RemoteReader implements RowReader {
         return failure;
     }
 
-    /** Returns 0 if there is no pin. */
-    long getPinId() {
-        return nextRead.getPinId();
+    /** Returns the request that releases the pin, or null if there is no pin. */
+    @Nullable
+    ReadRequest createPinRelease() {
+        return nextRead.getPinId() == 0
+                ? null
+                : nextRead.toBuilder().setReleasesPin(true).build();
     }
 
     @Override

@@ -15,15 +15,13 @@ import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.CommitOutcome.Refused;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs transaction functions on the calling thread, which blocks on their reads and commits. */
 record TransactionRunner(Dispatcher dispatcher, String groupId) {
-    /** A release that takes longer continues after its transaction has returned. */
-    private static final long MAX_PIN_RELEASE_WAIT_MILLIS = 500;
+    private static final Duration PIN_RELEASE_TIMEOUT = Duration.ofMillis(500);
 
     /** Only a refusal reruns the function: the dispatcher resolves an undecided commit, or ends it as unknown. */
     <T> TransactionResult<T> runOptimistically(
@@ -70,28 +68,16 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
             ReadMode mode, Duration readTimeout, Function<ReadTransaction, T> function) {
         RemoteReader reader = new RemoteReader(
                 mode.createRequestBuilder().setCreatesPin(true).build(),
-                read -> executePinnedRead(read, Deadline.startTimeout(readTimeout)));
+                read -> executeRead(read, Deadline.startTimeout(readTimeout)));
         try {
             return function.apply(new BufferedTransaction(groupId, reader::getPosition, reader));
         } finally {
-            if (reader.getPinId() != 0) {
-                dispatcher
-                        .releasePin(groupId, reader.getPinId())
-                        .thenApply(state -> true)
-                        .completeOnTimeout(false, MAX_PIN_RELEASE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                        .join();
+            ReadRequest release = reader.createPinRelease();
+            if (release != null) {
+                // If this fails, the dispatcher repeats it.
+                executeRead(release, Deadline.startTimeout(PIN_RELEASE_TIMEOUT));
             }
         }
-    }
-
-    /** A first read that fails after it has adopted a pin gives that pin to no reader. */
-    private Response executePinnedRead(ReadRequest read, Deadline deadline) {
-        RetryState state = executeRequest(Requests.createRead(groupId, read), deadline);
-        long adoptedPinId = state.getRequest().getRead().getPinId();
-        if (read.getCreatesPin() && state.getResponse().hasError() && adoptedPinId != 0) {
-            dispatcher.handleUnusedPin(groupId, adoptedPinId);
-        }
-        return state.getResponse();
     }
 
     private <T> TransactionResult<T> runOnce(

@@ -10,6 +10,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.client.CommitOutcome.Refused;
@@ -162,6 +163,24 @@ class TransactionTest extends FakeClusterFixture {
 
         waitUntil(() ->
                 home.requests.stream().anyMatch(request -> request.getRead().getReleasesPin()));
+    }
+
+    @Test
+    void releasesThePinOfAFailedReadOutsideATransaction() {
+        setHandlers(request -> request.getRead().getCreatesPin()
+                ? createError(ErrorCode.OVERLOADED).toBuilder().setPinId(42).build()
+                : createError(ErrorCode.LIMIT_EXCEEDED));
+
+        assertThat(client.getAsyncClient()
+                        .executeRead(
+                                GROUP,
+                                ReadRequest.newBuilder().setCreatesPin(true).build(),
+                                TIMEOUT))
+                .failsWithin(TIMEOUT);
+
+        waitUntil(() -> nodes.stream()
+                .flatMap(node -> node.requests.stream())
+                .anyMatch(request -> request.getRead().getReleasesPin()));
     }
 
     @Test

@@ -88,7 +88,7 @@ public final class MailClient {
                 userId, results -> parseValue(Account.parser(), extractValue(results.get(0))), createGet(ACCOUNT_KEY));
     }
 
-    /** Reads up to {@code limit} changes after {@code afterSequence}, with two gets. */
+    /** Reads up to {@code limit} changes after {@code afterSequence}, with two gets. The limit must be positive. */
     public CompletableFuture<ReadResult<ChangeList>> readChanges(String userId, long afterSequence, int limit) {
         Key pageKey = AccountKeys.createChangePageKey(afterSequence / CHANGES_PER_PAGE);
         return runQueries(
@@ -105,7 +105,7 @@ public final class MailClient {
                 createGet(ACCOUNT_KEY));
     }
 
-    /** Lists up to {@code limit} messages of a folder with UIDs below {@code beforeUid}, newest first, with one scan. */
+    /** Lists up to {@code limit} messages of a folder with UIDs below {@code beforeUid}, newest first, with one scan. Pass {@link Long#MAX_VALUE} for the newest. */
     public CompletableFuture<ReadResult<List<MessageSummary>>> listMessages(
             String userId, int folderId, long beforeUid, int limit) {
         KeyRange range =

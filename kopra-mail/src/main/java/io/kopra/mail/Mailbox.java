@@ -57,7 +57,7 @@ public final class Mailbox {
         return lastChange;
     }
 
-    /** Stores the sender's copy, and queues a delivery that each receiver applies exactly once. */
+    /** Stores the sender's copy, and queues a delivery that each receiver applies exactly once, or keeps as a dead letter. */
     public static Change sendMessage(Transaction transaction, SendRequest request) {
         transaction.enqueueMessage(
                 Actions.DELIVER_MESSAGE.createMessage(request.getReceiverIdsList(), request.getMail()));

@@ -174,7 +174,7 @@ public final class BatchWriter {
         unwrittenReplicaCount++;
     }
 
-    /** Counts what the open batch's effects take once a read has decoded them, which it may until they are written. */
+    /** Counts what the open batch's effects keep on the heap until they are written, if a read decodes them. */
     void countOverlayBytes(long byteCount) {
         overlayBytes += byteCount;
     }

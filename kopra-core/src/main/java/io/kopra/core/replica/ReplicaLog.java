@@ -176,7 +176,7 @@ public final class ReplicaLog {
                 batches.countUnwrittenReplica();
             }
             if (replica.hasRows()) {
-                batches.countOverlayBytes(RowOverlay.estimateOverheadBytes(effects));
+                batches.countOverlayBytes(RowOverlay.estimateOverheadBytes(effects) + effects.size());
             }
             ArrayDeque<ByteString> unwritten = replica.unwrittenEffects;
             unwritten.add(effects);

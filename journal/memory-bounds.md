@@ -16,7 +16,7 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 | `CallTable`, and what refers to its calls: `WriteQueue`, `TurnQueue`, `JobQueue`, `CurrentReads`, `ReadBatcher`, `Forwarder`, `AbandonedCalls` | B at the decoded size, and one item. A call that has timed out stays in those for up to about a second |
 | `ResponseSink`, `BatchSession` | 32 MiB for a connection and 128 MiB for all, at the encoded size |
 | Small reads on workers; `ImmediateReads`; the jobs of `ReadBatcher` | B / 2 in permits of 256 KiB; 16 jobs of one client batch each; 64 reads for each group with large unwritten effects |
-| Large reads; large writes; bulk writes | 64 MiB of rows and one item for each permit. B / 64 MiB permits of the first two kinds, at least one; one of the third |
+| Large reads; large writes; bulk writes | 64 MiB of rows and one item for each permit. B / 64 MiB permits, and at least one, for reads, for procedures and deliveries, and for other writes; one for bulk writes |
 | Small evaluations | 256 KiB read and 256 KiB written for each call, and 8 MiB of entries for each job. 64 workers run, and up to 1,024 if jobs block |
 | Procedures in the node; in a child process | H / 4 allocated by all running calls; H / 2 in each child's own heap. A large result needs a permit |
 | `WorkerPool`, `Reactor`: jobs and events | One for each call, permit, load or frame in these tables |
@@ -41,7 +41,7 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 
 | Structure | Bound |
 |---|---|
-| `BatchWriter`: open and unwritten batches | B, with 640 bytes and the id for each entry, and 160 for each applied mutation; then accepts, learns and writes are refused. One item more |
+| `BatchWriter`: open and unwritten batches | B, with 640 bytes and the id for each entry, and with applied effects at their decoded size; then accepts, learns and writes are refused. One item more |
 | Retained entries on the heap | The redo window: B, counted in the same way, and one batch |
 | Store writes of one write-back | Its heap entries, and one delete for each run, or 32 |
 | `ReplicaTable`, the eviction queue, the dirty list | G replicas and the pinned ones; G / 128 when idle |
@@ -68,7 +68,7 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 | `ShardCopier`: pages | G / 2 pinned replicas, with a header from each source |
 | `CopySource`: streams | 2,048, each with up to 512 group ids and a store snapshot |
 | `Messenger` | 1 MiB and one message for each peer and lane, until the end of the iteration |
-| `PeerLink` | For each peer and lane: 16 MiB (4 MiB of control frames) and one frame; 1 MiB and one frame encoded for the socket. Accepts share the bytes of their tails |
+| `PeerLink` | For each peer and lane: 16 MiB (4 MiB of control frames) and one frame; 1 MiB and one frame for the socket. Accepts and large frames share the bytes of their tails |
 | `PeerConnection` | For each connection: 2 MiB of decoded frames, and one frame as received and decoded |
 
 ## Storage
@@ -84,12 +84,12 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 
 ## What the list showed
 
-[procedure_writes_exhaust_heap](procedure_writes_exhaust_heap.md) and [decoded_overlays_exceed_budgets](decoded_overlays_exceed_budgets.md) had no bound that followed the heap, and are fixed. These remain.
-No run below ended a node through one of them, so nothing was built for them.
+[procedure_writes_exhaust_heap](procedure_writes_exhaust_heap.md) and [decoded_overlays_exceed_budgets](decoded_overlays_exceed_budgets.md) had no bound that followed the heap, and are fixed.
+So is the copy of a frame [for each peer](peer_frames_copied_for_each_peer.md). These remain. Only the first has ended a node in a run: [budgets_exceed_small_heap](budgets_exceed_small_heap.md).
 
-| Gap | Why it stayed small |
+| Gap | What limits it |
 |---|---|
-| The budgets are separate. At the smallest heap of 345 MiB, those on the heap add up to about three times that | Large requests of one node pass through the same few permits, so its budgets are not full at once. The worst run had 224 MiB live. A common budget would need an order among the kinds of work that cannot deadlock |
+| The budgets are separate. At the smallest heap of 345 MiB, those on the heap add up to about three times that | Large requests of one node pass through the same few permits, so its budgets are seldom full at once |
 | Peer frames, and other leaders' tails, grow with the number of peers | Shards are assigned in ranges, so a node has one or two peers in each site unless the sites differ much in size. That case was not run. Forwarded calls and responses count at their encoded size until the loop takes them |
 | A copy stream keeps the heap entries that its groups had when it opened, and a page keeps the tails that it has copied | A stream holds only one shard's part of a redo window. The tails are within their leaders' budgets |
 | An election keeps the tail of each promise until it has a majority | A candidate whose own tails are full starts no election with a large tail, and drops a promise that would give it one. So it holds at most one copy of them for each site |
@@ -107,6 +107,7 @@ No run below ended a node through one of them, so nothing was built for them.
 | No repair while the stream follows a busy group | [catch_up_slower_than_one_groups_writes](catch_up_slower_than_one_groups_writes.md) |
 | Decoding for watches on the event loop | [lagging_watches_thrash_decoded_cache](lagging_watches_thrash_decoded_cache.md) |
 | A site's first returning node makes the others absent | [returning_site_evacuates_slower_nodes](returning_site_evacuates_slower_nodes.md) |
+| Shard maps slow a rebuild over a slow link | Not changed. A rebuild of 60 MB in 4,096 shards over 2 MB/s took 93 s, three times the link's time for the rows. The maps' bytes were not measured |
 | Of five sites, c misses an entry with a message, and then a and b fail | Not reproduced in the simulator, with 14 delays of the failure from 0.1 to 3 s, nor with c cut off and a small or a large entry. `DeliveryScenarioTest` keeps three of the delays |
 
 ## Measurements
@@ -121,3 +122,49 @@ The figure is the most that was live after a full collection, at any node. Betwe
 | A new full site for 3,600 groups of 2 MB | 91 MiB | 42 s |
 | 100 s of 16 MB writes, above a link of 10 MB/s | 190 MiB | 12 s after the load |
 | A rebuild with 1.8 million retained entries | 97 MiB | 29 s |
+
+Later runs, of other volumes and shapes. Each finished its work unless the row says otherwise.
+
+| Load | Live | Finished after |
+|---|---|---|
+| Five sites; a partition ends after 240 entries of 15 MB | 170 MiB | 64 s |
+| A site returns after 130 entries of 100,000 small rows | 90 MiB | 29 s |
+| A rebuild of 120 groups with an entry of 100,000 small rows | 104 MiB | 40 s |
+| 200 s of 1 MB writes, 64 at a time, above a link of 2 MB/s | 137 MiB | 54 s after the load |
+| 900,000 keys of 1,000 bytes, short keys between them, and `erase-deleted` | 57 MiB | 70 s |
+| Five sites; 30 messages of 20,000 puts for 100 receivers each | 75 MiB | 77 s |
+| Watches and commits of 100,000 mutations: 3,000 of one range; 500 of distinct ranges; 300 on range deletes | 117 MiB | 167 s; 62 s; 43 s |
+| The same with 30,000 watches of one row each | In the same run | Unfinished: 19,494 had their change after 200 s, which is the rate of the budget for selections |
+| SIGKILL after 600,000 groups with ids of 200 bytes, `storage_memory_mib: 1400` | 161 MiB | 41 s |
+| A new full site for 200 groups of 50,000 small rows | 53 MiB | 15 s |
+| A restore of 120 groups of 100,000 small rows | 72 MiB | 32 s |
+| Five sites that each lead writes of 16 MB; one is killed and restarted | 224 MiB | 34 s after the load |
+| Four sites forward conditional writes of 100,000 steps to a fifth | 80 MiB | 5 s after the load |
+| A witness forwards 64 reads of 300,000 small rows at a time | 104 MiB | 3 s after the load |
+| 200,000 groups, large writes at two sites, large reads, a rebuild and a backup, all at once | 183 MiB | Unfinished: the run's timeout of 180 s ended the backup |
+| An import of small rows above a link of 1 MB/s, with conditional writes | 135 MiB | 29 s after the load |
+| One message whose handler writes 15 MiB to each of 150 groups | 221 MiB | 65 s |
+| Five sites with large and small writes above links of 10 MB/s, and large scans | 263 MiB | 35 s after the load |
+
+The trim of over 5 million entries was not run: the machine was too busy to write them.
+
+## Starts on the disks of release 0.2.0
+
+Release 0.2.0 ran each trigger until a node exited, and its stopped nodes were restarted once. This build then started on the same disks with the same heap, finished the work,
+and had the sampled rows, or each message once. The time includes the start of the cluster.
+
+| Bug | `--node-memory` | 0.2.0 exited again | Finished after | Live |
+|---|---|---|---|---|
+| `catch_up_large_entries_heap` | 1024 | Yes | 77 s | 135 MiB |
+| `rebuild_exhausts_source_heap` | 768 | Yes | 42 s | 122 MiB |
+| `retained_log_trim_heap`, about 625,000 entries | 768 | Yes | 65 s | 89 MiB |
+| `segment_summary_exhausts_heap` | 768 | Yes | 52 s | 45 MiB |
+| `large_messages_exhaust_heap` | 768 | Yes | 54 s | 94 MiB |
+| `wal_replay_exhausts_heap` | 768 | Yes | 60 s | 84 MiB |
+| `put_to_system_group_halts_cluster` | 768 | Yes | 38 s | 32 MiB |
+| `truncated_page_file_halts_node` | 768 | Yes | 43 s | 32 MiB |
+| `procedure_writes_exhaust_heap` | 1024 | Yes | 51 s | 246 MiB |
+| `restore_small_rows_exhausts_heap`; the restore was repeated | 1024 | No | 48 s | 84 MiB |
+| `slow_link_uncommitted_tails_heap` | 1024 | No | 43 s | 34 MiB |
+
+`placement_snapshots_heap` did not end 0.2.0 in this run, at 428 MiB live. Its report, like those of the range watches and of the damage in a checkpoint, has no crash loop. The cause with a `noexec` directory is not on the disk.

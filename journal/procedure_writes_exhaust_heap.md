@@ -20,6 +20,8 @@ find it free, and calls that write 200 KB need none. A simulated leader then pro
 
 **Other places.** A conditional write's templates cannot produce much more than they carry. A dead letter's replay and a backup's before-images write what they have read, and the check at the job's end covers them too.
 
+**Result.** The 64 calls commit with at most 146 MiB live. The message reaches all 150 receivers in 65 s, with 221 MiB live of 345. That leaves [little room](budgets_exceed_small_heap.md).
+
 **Cost.** A procedure that writes over 256 KiB or about 1,200 rows may run twice, and as few run at once as other large writes. Under overload, any write may be evaluated twice.
 
 **Tests.** `WriteMemoryScenarioTest.concurrentProceduresProposeNoMoreThanTheBudgetForTails` and `procedureThatWritesMuchWaitsForAPermitForLargeWrites`;

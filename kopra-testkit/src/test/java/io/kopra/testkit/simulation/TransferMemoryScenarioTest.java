@@ -4,6 +4,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.TransferChunk;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
@@ -148,6 +150,28 @@ class TransferMemoryScenarioTest {
         deliverAccepts.run();
         commitRows(groupIds, 1, 200_000);
         script.auditCluster();
+    }
+
+    @Test
+    @KnownBug(name = "budgets_exceed_small_heap", failure = "bytes of other leaders' tails")
+    void tailsOfOtherLeadersDoNotGrowWithTheirNumber() {
+        script.dropMessages(ScriptedCluster.SentMessage::isAccepted);
+        script.sentMessages.clear();
+
+        for (int site : List.of(B, C, D, E)) {
+            ScriptedCluster.listGroupIds(4)
+                    .forEach(groupId -> script.submit(site, createWrite(groupId + "/" + site, createPuts(1, 200_000))));
+        }
+        // No tail is evicted before its check, after half a lease.
+        script.runFor(LEASE_NANOS / 2);
+
+        long tailCount = script.sentMessages.stream()
+                .filter(sent -> sent.senderSite() == A && sent.isAccepted())
+                .map(sent -> sent.body().groupId())
+                .distinct()
+                .count();
+        // The budget is 1 MiB.
+        assertThat(tailCount * 200_000).as("bytes of other leaders' tails").isLessThan(2 * MIB);
     }
 
     @Test

@@ -136,17 +136,16 @@ Later runs, of other volumes and shapes. Each finished its work unless the row s
 | Watches and commits of 100,000 mutations: 3,000 of one range; 500 of distinct ranges; 300 on range deletes | 117 MiB | 167 s; 62 s; 43 s |
 | The same with 30,000 watches of one row each | In the same run | Unfinished: 19,494 had their change after 200 s, which is the rate of the budget for selections |
 | SIGKILL after 600,000 groups with ids of 200 bytes, `storage_memory_mib: 1400` | 161 MiB | 41 s |
+| A rebuild with 5.4 million retained entries and a short id | 90 MiB | 44 s |
 | A new full site for 200 groups of 50,000 small rows | 53 MiB | 15 s |
 | A restore of 120 groups of 100,000 small rows | 72 MiB | 32 s |
 | Five sites that each lead writes of 16 MB; one is killed and restarted | 224 MiB | 34 s after the load |
 | Four sites forward conditional writes of 100,000 steps to a fifth | 80 MiB | 5 s after the load |
 | A witness forwards 64 reads of 300,000 small rows at a time | 104 MiB | 3 s after the load |
-| 200,000 groups, large writes at two sites, large reads, a rebuild and a backup, all at once | 183 MiB | Unfinished: the run's timeout of 180 s ended the backup |
+| 200,000 groups, large writes at two sites, reads above the size limit, a rebuild and a backup, all at once | 232 MiB | 117 s. An earlier run on a busier machine reached its timeout of 180 s in the backup |
 | An import of small rows above a link of 1 MB/s, with conditional writes | 135 MiB | 29 s after the load |
 | One message whose handler writes 15 MiB to each of 150 groups | 221 MiB | 65 s |
 | Five sites with large and small writes above links of 10 MB/s, and large scans | 263 MiB | 35 s after the load |
-
-The trim of over 5 million entries was not run: the machine was too busy to write them.
 
 ## Starts on the disks of release 0.2.0
 

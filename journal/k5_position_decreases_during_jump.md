@@ -22,7 +22,7 @@ it go on granting each other leases.
 
 That left two cases with a reader that is cut off within 2 s of the jump: a node that restarts during its wait forgot it, and a snapshot read needs no majority. Both ended when
 [groups began to apply a jump with an entry](jump_read_precedes_tail_commit.md), which commits only once each reader has it or has lost its leases.
-On the code before that, `JumpScenarioTest.isolatedReaderIsNotBehindASnapshotAtAnotherSite` showed the fault in one of its two schedules, with and without a restart.
+On the code before that, `JumpScenarioTest.isolatedReaderIsNotBehindASnapshotAtAnotherSite` showed the fault with a restart. Its schedule without one did not.
 
 ## Tests
 

@@ -16,8 +16,8 @@ import java.util.function.LongSupplier;
  * Measures whether this node is slow and how busy it is, and exchanges that with its peers (journal/slow-machines.md).
  *
  * <p>A tick is <i>late</i> if client requests waited for the event loop, if the WAL's sync is slow, or if frames were
- * delayed on the links to most peers, in either direction. One slow peer delays only one link. A node is <i>slow</i> if
- * most recent ticks were late, which no single pause causes.
+ * delayed on the links to most peers, in either direction. One slow peer delays only one link. The ticks that the node
+ * skips in a pause are late too. A node is <i>slow</i> if most recent ticks were late, which no single pause causes.
  */
 public final class LoadMonitor {
     /** What a request's latency budget allows beside its round trips. */
@@ -29,6 +29,9 @@ public final class LoadMonitor {
     private static final int WINDOW_TICKS = 25;
     static final int MIN_SLOW_TICKS = 15;
     private static final int MAX_FAST_TICKS = 7;
+
+    /** The most skipped ticks that count for one pause, so that three pauses are needed to make a node slow. */
+    private static final int MAX_SKIPPED_TICKS = 4;
 
     private static final class PeerLoad {
         final int incarnation;
@@ -54,6 +57,9 @@ public final class LoadMonitor {
 
     /** One bit for each tick of the window. The lowest is the latest. */
     private int lateTicks;
+
+    private long nextTickNanos = Long.MAX_VALUE;
+    private int skippedTickCount;
 
     // The totals when the present sample of the rates started.
     private long sampledNanos;
@@ -121,6 +127,11 @@ public final class LoadMonitor {
         return Integer.bitCount(lateTicks & ((1 << tickCount) - 1));
     }
 
+    /** Returns whether the latest tick followed a pause of the event loop. */
+    public boolean hasSkippedTicks() {
+        return skippedTickCount > 0;
+    }
+
     /** Ends the measurements of one tick, and returns the result. */
     public LoadReport finishTick() {
         peerLoads.keySet().retainAll(topology.getPeers());
@@ -132,10 +143,19 @@ public final class LoadMonitor {
                 lateLinkCount += peer.isResponsive() && (load.hasLateFrames || load.report.getHasLateFrames()) ? 1 : 0;
             }
         }
+        long nowNanos = runtime.getNowNanos();
+        long tickNanos = runtime.intervals().getTickNanos();
+        skippedTickCount = nowNanos <= nextTickNanos
+                ? 0
+                : Math.clamp((nowNanos - nextTickNanos) / tickNanos, 0, MAX_SKIPPED_TICKS);
+        nextTickNanos = nowNanos + tickNanos;
         boolean isLate = requestDelays.finishTick()
+                || hasSkippedTicks()
                 || syncWaitNanos.getAsLong() > MAX_SYNC_WAIT_NANOS
                 || 2 * lateLinkCount > topology.getPeers().size();
-        lateTicks = (lateTicks << 1) | (isLate ? 1 : 0);
+        for (int index = 0; index <= skippedTickCount; index++) {
+            lateTicks = (lateTicks << 1) | (isLate ? 1 : 0);
+        }
         sampleRatesIfDue();
         return ownReport
                 .setLateTickCount(countLateTicks(WINDOW_TICKS))

@@ -195,7 +195,15 @@ public final class ShardShedding {
     private void updatePhase(LoadReport own, List<Peer> successors) {
         List<LoadReport> reports = successors.stream().map(monitor::getReport).toList();
         if (!voterSets.isEmpty() && voterSets.stream().noneMatch(VoterSet::hasResponsiveMajority)) {
-            return; // This node was stalled or is cut off, so it suspects peers that have not failed.
+            // This node was stalled or is cut off, so it suspects peers that have not failed, and takes no shard back.
+            // It may shed, because every tick of a node that stalls repeatedly can follow a stall.
+            if (phase != Phase.SHEDDING
+                    && !successors.isEmpty()
+                    && canOthersServe(successors)
+                    && shouldShed(own, reports)) {
+                startShedding();
+            }
+            return;
         }
         if (successors.isEmpty() || !canOthersServe(successors)) {
             if (phase != Phase.SERVING) {
@@ -237,13 +245,19 @@ public final class ShardShedding {
         return LoadMonitor.isSlow(own)
                 && !hasRecovered()
                 && runtime.getNowNanos() >= earliestShedNanos
-                && leases.getSubstitutedSites() == 0
+                && !isRelievingPeer()
                 && topology.getPeers().stream()
                         .allMatch(peer ->
                                 peer.isSuspected() || peer.getLastHeartbeat().getStandbyShardCount() == 0)
                 && successors.stream()
                         .allMatch(successor -> LoadMonitor.isFast(successor)
                                 && (phase == Phase.RESUMING || hasCapacity(successor, own)));
+    }
+
+    /** After a pause, this node also substitutes for healthy peers, because it has handled their replies late. */
+    private boolean isRelievingPeer() {
+        return leases.getSubstitutedSites() != 0
+                && !(monitor.hasSkippedTicks() && topology.getPeers().stream().allMatch(this::isServing));
     }
 
     /** A saturated node that serves more than its successor is overloaded, and would overload the successor too. */

@@ -136,6 +136,25 @@ class SheddingScenarioTest {
         assertThat(listSheddingCounts()).containsOnly(0L);
     }
 
+    /** Each pause is too short for a suspicion. Above 700 ms, no peer is responsive at the tick that follows it. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 900, 1_200})
+    void nodeThatPausesRepeatedlySheds(int pauseMillis) {
+        for (int pauseIndex = 0; pauseIndex < 16; pauseIndex++) {
+            Runnable resumeNode = script.getHardware(A).pause.addHold();
+            responses.add(script.execute(SUCCESSOR, script.createWrite(groupIds.get(pauseIndex))));
+            script.runFor(Duration.ofMillis(pauseMillis).toNanos());
+            resumeNode.run();
+            script.runFor(SECOND_NANOS / 20);
+        }
+        assertThat(listSheddingCounts()).containsExactly(1L, 0L, 0L, 0L, 0L);
+
+        Runnable resumeNode = script.getHardware(A).pause.addHold();
+        assertThat(script.commitWrites(SUCCESSOR, List.of(GROUP_ID), 1))
+                .isLessThan(Duration.ofMillis(pauseMillis).toNanos());
+        resumeNode.run();
+    }
+
     @Test
     void slowNodeServesAgainWhenTheOthersAreNoMajority() {
         Runnable restoreSpeed = script.getHardware(A).slowSync.addDelay(SLOW_SYNC_NANOS);

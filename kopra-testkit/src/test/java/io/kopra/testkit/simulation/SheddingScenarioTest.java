@@ -11,6 +11,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Request;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -209,6 +210,32 @@ class SheddingScenarioTest {
                 .containsExactly(4, 3, 2, 1, 0);
         script.commitWrite(A);
         assertThat(script.describeReplica(GROUP_ID, A).getIsLeader()).isTrue();
+    }
+
+    /** The Java client fails requests with OVERLOADED after half of their timeout, which is 5 s by default. */
+    @Test
+    @KnownBug(name = "restarted_node_overloads_itself", failure = "the steps in which the late node shed no shard")
+    void restartedNodeThatIsSlowUnderItsLoadKeepsSomeShardsShed() {
+        Runnable restartNode = script.getMachine(A).cutPower();
+        script.runFor(2 * LEASE_NANOS);
+        restartNode.run();
+        while (countShedShards(A) == 0) {
+            script.runFor(SECOND_NANOS / 100);
+        }
+
+        int lateStepCount = 0;
+        for (int step = 0; step < 150; step++) {
+            if (countShedShards(A) == 0) {
+                delayRequests(A);
+                lateStepCount++;
+            }
+            IntStream.range(0, 20).forEach(_ -> script.submit(SUCCESSOR, script.createRead(GROUP_ID)));
+            script.runFor(SECOND_NANOS / 10);
+        }
+
+        assertThat(lateStepCount)
+                .as("the steps in which the late node shed no shard")
+                .isLessThan(50);
     }
 
     @Test

@@ -53,6 +53,7 @@ public final class StubServer implements AutoCloseable {
     public final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
     public final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
     public final TrafficCounters traffic = new TrafficCounters();
+    public final SimpleMeterRegistry meterRegistry = new SimpleMeterRegistry();
     public final IoThreads ioThreads;
     public final Reactor reactor;
     public final RequestQueue requests;
@@ -102,8 +103,7 @@ public final class StubServer implements AutoCloseable {
         this.address = address;
         ioThreads = new IoThreads(1, hasLiveThread);
         reactor = new Reactor(Duration.ofMillis(1), failures::add);
-        requests = new RequestQueue(
-                reactor, this::handleCall, new RequestMetrics(new SimpleMeterRegistry()), () -> maxQueuedNanos);
+        requests = new RequestQueue(reactor, this::handleCall, new RequestMetrics(meterRegistry), () -> maxQueuedNanos);
 
         kopraService = new KopraService(
                 reactor,

@@ -30,6 +30,9 @@ final class ClientConnection {
     /** Over all connections. The second half is for those whose client keeps up. */
     private static final long MAX_TOTAL_UNSENT_BYTES = 128 << 20;
 
+    /** From this total on, only a connection whose client keeps up gets further responses. */
+    static final long MAX_TOTAL_BACKLOG_BYTES = MAX_TOTAL_UNSENT_BYTES / 2;
+
     private static final long KEEPING_UP_BYTES = 256 << 10;
 
     /** Random, because other nodes tell connections apart by it too. */
@@ -124,7 +127,19 @@ final class ClientConnection {
         if (ownBytes < KEEPING_UP_BYTES) {
             return responseBytes < KEEPING_UP_BYTES || totalBytes < MAX_TOTAL_UNSENT_BYTES;
         }
-        return ownBytes < MAX_UNSENT_BYTES && totalBytes < MAX_TOTAL_UNSENT_BYTES / 2;
+        return ownBytes < MAX_UNSENT_BYTES && totalBytes < MAX_TOTAL_BACKLOG_BYTES;
+    }
+
+    /** Returns the limit for which {@link #hasRoomFor} has returned false. */
+    String describeExceededLimit() {
+        return unsentBytes.get() >= MAX_UNSENT_BYTES
+                ? "the client has not read the previous ones"
+                : "the node is at its limit of unread responses over all connections: totalUnsentBytes="
+                        + totalUnsentBytes.get();
+    }
+
+    long getUnsentBytes() {
+        return unsentBytes.get();
     }
 
     long getBufferedBytes() {

@@ -33,11 +33,13 @@ final class GrpcConnections extends ServerTransportFilter {
 
     private final KopraService service;
     private final ConnectionLimiter limiter;
+    private final StalledStreamEvictor evictor;
     private final Map<Endpoints, ClientConnection> connections = new ConcurrentHashMap<>();
 
-    GrpcConnections(KopraService service, ConnectionLimiter limiter) {
+    GrpcConnections(KopraService service, ConnectionLimiter limiter, StalledStreamEvictor evictor) {
         this.service = service;
         this.limiter = limiter;
+        this.evictor = evictor;
     }
 
     /** Returns {@code definition}, refusing callers that lack {@code role}. */
@@ -67,6 +69,9 @@ final class GrpcConnections extends ServerTransportFilter {
             http2.decoder()
                     .frameListener(
                             new UnaryCallShedder(http2, service.getRequests(), () -> limiter.isMemoryLow(socket)));
+            BlockedStreams blockedStreams = new BlockedStreams(connection, http2);
+            http2.decoder().frameListener(blockedStreams);
+            evictor.addConnection(blockedStreams);
         }
         return attributes.toBuilder()
                 .set(ClientConnection.KEY, connection)

@@ -54,6 +54,7 @@ public final class RequestQueue {
     /** Has a limit of its own, so that large requests cannot cause the refusal of small ones. */
     private final AtomicLong liveQueuedBytes = new AtomicLong();
 
+    private final AtomicLong droppedResponseCount = new AtomicLong();
     private final QueueDelayLimit delayLimit;
     private volatile boolean isDraining;
 
@@ -93,6 +94,11 @@ public final class RequestQueue {
     /** Returns whether a request from an I/O thread would probably wait for long. */
     boolean isBacklogged() {
         return lastWaitNanos >= BACKLOG_NANOS && queuedBytes.get() >= MAX_QUEUED_BYTES / 32;
+    }
+
+    /** Returns how many responses {@link ResponseSink} has replaced with an error. */
+    long getDroppedResponseCount() {
+        return droppedResponseCount.get();
     }
 
     Response refuseUnreadRequest(long requestId) {
@@ -263,9 +269,11 @@ public final class RequestQueue {
                 ByteString response = responses.get(index);
                 if (response == null) {
                     runCall(caller.toBuilder().setRequest(read.toRequest()).build());
-                } else {
-                    sink.acceptEncodedRead(read.getRequestId(), response);
+                } else if (sink.acceptEncodedRead(read.getRequestId(), response)) {
                     servedCount++;
+                } else {
+                    metrics.recordError(ErrorCode.OVERLOADED);
+                    droppedResponseCount.incrementAndGet();
                 }
             }
             metrics.recordReads(servedCount, arrivalNanos);
@@ -286,8 +294,11 @@ public final class RequestQueue {
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
             callHandler.submitCall(call, response -> {
-                metrics.recordResponse(operation, response, arrivalNanos);
-                sink.acceptResponse(response);
+                Response sentResponse = sink.acceptResponse(response);
+                metrics.recordResponse(operation, sentResponse, arrivalNanos);
+                if (sentResponse.hasError() && !response.hasError()) {
+                    droppedResponseCount.incrementAndGet();
+                }
                 runningCallCount -= runningCount;
                 signalIfDrained();
             });

@@ -47,42 +47,47 @@ final class ResponseSink {
         receiver = null;
     }
 
-    /** Passes {@code response} on, or an error if it is large and there is no room. */
-    void acceptResponse(Response response) {
+    /** Passes {@code response} on, or an error if it is large and there is no room. Returns what the client gets. */
+    Response acceptResponse(Response response) {
         Receiver openReceiver = receiver;
         if (openReceiver == null) {
-            return;
+            return response;
         }
+        Response sentResponse;
         if (response.getChangesCount() > 0
                 && System.currentTimeMillis() > connection.getCredential().getExpiryMillis()) {
             // A watch can wait for days. The caller's next request is refused with the cause.
-            openReceiver.acceptResponse(Response.newBuilder()
+            sentResponse = Response.newBuilder()
                     .setRequestId(response.getRequestId())
                     .setError(KopraException.createError(
                             ErrorCode.UNAVAILABLE, "The connection's certificate expired while the watch waited"))
-                    .build());
+                    .build();
         } else if (response.hasError() || hasRoomFor(response.getSerializedSize())) {
             openReceiver.acceptResponse(response);
             countLargeResponse(response.getSerializedSize());
+            return response;
         } else {
             // Only a commit has a result, and it has taken effect. A resend returns the result again.
             ErrorCode code = response.getResult().isEmpty() ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN;
-            openReceiver.acceptResponse(createDropResponse(response.getRequestId(), response.getPinId(), code));
+            sentResponse = createDropResponse(response.getRequestId(), response.getPinId(), code);
         }
+        openReceiver.acceptResponse(sentResponse);
+        return sentResponse;
     }
 
-    /** Like {@link #acceptResponse}, for the encoded response of a successful read with no pin. */
-    void acceptEncodedRead(long requestId, ByteString response) {
+    /** Like {@link #acceptResponse}, for the encoded response of a successful read with no pin. Returns false if {@code OVERLOADED} replaces it. */
+    boolean acceptEncodedRead(long requestId, ByteString response) {
         Receiver openReceiver = receiver;
         if (openReceiver == null) {
-            return;
+            return true;
         }
         if (hasRoomFor(response.size())) {
             openReceiver.acceptEncodedResponse(response);
             countLargeResponse(response.size());
-        } else {
-            openReceiver.acceptResponse(createDropResponse(requestId, 0, ErrorCode.OVERLOADED));
+            return true;
         }
+        openReceiver.acceptResponse(createDropResponse(requestId, 0, ErrorCode.OVERLOADED));
+        return false;
     }
 
     private boolean hasRoomFor(int byteCount) {
@@ -96,12 +101,12 @@ final class ResponseSink {
         }
     }
 
-    private static Response createDropResponse(long requestId, long pinId, ErrorCode code) {
+    private Response createDropResponse(long requestId, long pinId, ErrorCode code) {
         return Response.newBuilder()
                 .setRequestId(requestId)
                 .setPinId(pinId)
                 .setError(KopraException.createError(
-                        code, "The response was dropped because the client has not read the previous ones"))
+                        code, "The response was dropped because " + connection.describeExceededLimit()))
                 .build();
     }
 }

@@ -31,6 +31,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,8 @@ public final class RpcServer {
     private final ConnectionLimiter connectionLimiter;
     private final ConnectionAcceptor acceptor;
     private final Server server;
+    private final StalledStreamEvictor evictor;
+    private final Future<?> evictionTimer;
 
     /** Listens at once. {@code sslContext} is null for plaintext, where every caller has every permission. */
     public RpcServer(
@@ -66,7 +69,8 @@ public final class RpcServer {
         setServing(false);
         InetSocketAddress address = Addresses.parseAddress(listenAddress);
         connectionLimiter = new ConnectionLimiter(limits);
-        GrpcConnections grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter);
+        evictor = new StalledStreamEvictor(services.kopra());
+        GrpcConnections grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter, evictor);
         acceptor = new ConnectionAcceptor(
                 sslContext,
                 connectionLimiter,
@@ -104,6 +108,10 @@ public final class RpcServer {
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }
+        long intervalNanos = StalledStreamEvictor.CHECK_INTERVAL.toNanos();
+        evictionTimer = ioThreads
+                .getHandshakeThread()
+                .scheduleWithFixedDelay(evictor::checkConnections, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     @SuppressWarnings("deprecation") // Python's reflection client knows only v1alpha.
@@ -146,8 +154,13 @@ public final class RpcServer {
         return connectionLimiter.getTotalBytes();
     }
 
+    StalledStreamEvictor getEvictor() {
+        return evictor;
+    }
+
     /** Closes the port and every connection. */
     public void stop() throws InterruptedException {
+        evictionTimer.cancel(false);
         server.shutdownNow().awaitTermination(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         acceptor.closeSockets();
     }

@@ -1,4 +1,6 @@
-# What the fixes of 0.3.0 cost
+# What the fixes cost
+
+## 0.3.0
 
 Release 0.2.0 (d09986c) and 5a19568 alternated three times, each with a new five-site cluster, alone on a 32-vCPU AMD EPYC virtual machine. Every run verified its answers, and none failed a request. The figures are
 transactions per server core-second. The runs are short, and `kopra cluster` sets `trust_local_clocks`, so they show neither the cost of checkpoints on cold data nor that of a client on a node's machine.
@@ -9,3 +11,14 @@ transactions per server core-second. The runs are short, and `kopra cluster` set
 | `mail-write --groups 20000 --rate 15000 --warmup 6 --duration 12` | 4,015; 3,836; 4,211 | 4,049; 3,897; 3,963 | Within the spread |
 
 At least 99.78% of the writes were in budget in every run. The difference in `mail` was not traced to a fix.
+
+## 0.4.0
+
+The same commands and method, with dad2ba9, on another such machine. Every run verified, none failed a request, and at least 99.85% of the writes were in budget.
+
+| `kopra bench` | 0.2.0 | dad2ba9 | Medians |
+|---|---|---|---|
+| `mail` | 8,921; 10,369; 10,015 | 9,935; 10,588; 10,073 | Within the spread |
+| `mail-write` | 3,489; 3,722; 3,536 | 3,470; 3,427; 3,333 | 3% lower |
+
+So the 6% above did not repeat. These runs have no position jump, and do not show what [its entries](jump_read_precedes_tail_commit.md#cost) cost.

@@ -1,5 +1,6 @@
 package io.kopra.core.scrub;
 
+import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.proto.GroupRecord;
@@ -13,7 +14,7 @@ import io.kopra.core.replica.RowView;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
 
-/** A full replica's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
+/** A voter's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
 final class ChecksumResponder {
     private static final int MAX_WAIT_LEASES = 2;
     private static final int MAX_REMEMBERED_ANSWERS = 1024;
@@ -51,12 +52,14 @@ final class ChecksumResponder {
         });
     }
 
-    void handleQuery(Replica replica, int site, long position) {
+    /** {@code isRowSite} is whether the asker's placement has rows at this site. After a fork, this one's may not. */
+    void handleQuery(Replica replica, int site, long position, boolean isRowSite) {
         Query query = new Query(
                 site,
                 position,
                 runtime.getNowNanos() + MAX_WAIT_LEASES * runtime.intervals().leaseNanos());
-        if (replica.hasRows() && replica.getCommitPosition() < position) {
+        boolean shouldCatchUp = isRowSite ? !replica.needsRows() : replica.hasRows() && replica.getCommitPosition() > 0;
+        if (shouldCatchUp && replica.getCommitPosition() < position) {
             waitingQueries.putState(replica, query);
         } else {
             answerQuery(replica, query);
@@ -74,6 +77,7 @@ final class ChecksumResponder {
         if (answers.size() > MAX_REMEMBERED_ANSWERS) {
             answers.removeFirst();
         }
+        reply.setState(replica.getState());
         replicas.queryRows(
                 replica, RowView::computeChecksum, checksum -> sendReply(replica, query, reply.setChecksum(checksum)));
     }
@@ -85,9 +89,40 @@ final class ChecksumResponder {
                 replica.createMessage().setScrub(reply).build());
     }
 
-    /** Discards the rows. The background repair then copies them from another full replica. */
-    void handleRejection(Replica replica, long position) {
-        if (answers.remove(new Answer(replica.getGroupId(), position)) && replica.hasRows()) {
+    /** Discards the rows. The background repair then copies them, if this is a row site of the kept placement. */
+    void handleRejection(Replica replica, ScrubMessage rejection) {
+        if (!answers.remove(new Answer(replica.getGroupId(), rejection.getPosition())) || !replica.hasRows()) {
+            return;
+        }
+        if (isLogEndCommittedAt(replica, rejection.getPosition())) {
+            replaceState(replica, rejection, false);
+        } else if ((Placements.getRowSites(replica.getLatestPlacement()) & rejection.getKeptSites()) != 0) {
+            // Otherwise a later entry demotes every kept site, and these rows may become the last copy.
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+        }
+    }
+
+    /** Takes the kept placement. A replica that copies rows is left alone, since it gets the state with them. */
+    void handleCorrection(Replica replica, ScrubMessage correction) {
+        if (isLogEndCommittedAt(replica, correction.getPosition())
+                && !replica.getPlacement().equals(correction.getState().getPlacement())
+                && !replica.needsRows()
+                && !replica.mayHaveUnneededRows()
+                && (!replica.hasRows() || answers.remove(new Answer(replica.getGroupId(), correction.getPosition())))) {
+            replaceState(replica, correction, replica.hasRows());
+        }
+    }
+
+    private static boolean isLogEndCommittedAt(Replica replica, long position) {
+        return replica.getCommitPosition() == position && !replica.hasTail();
+    }
+
+    /** An installed state marks the rows as complete. Both records are in one WAL batch, so no restart separates them. */
+    private void replaceState(Replica replica, ScrubMessage message, boolean keepsRows) {
+        if (!replica.getState().equals(message.getState())) {
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setInstalledState(message.getState()));
+        }
+        if (!keepsRows) {
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }

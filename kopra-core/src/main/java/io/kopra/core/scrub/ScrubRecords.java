@@ -42,6 +42,9 @@ final class ScrubRecords {
 
     void addDivergence(Divergence divergence) {
         removeUnrepairedDivergence(divergence.getGroupId());
+        if (record.getDivergencesList().contains(divergence)) {
+            return;
+        }
         ScrubRecord.Builder builder = record.toBuilder().addDivergences(divergence);
         saveRecord(builder.getDivergencesCount() > MAX_DIVERGENCES ? builder.removeDivergences(0) : builder);
     }

@@ -8,6 +8,8 @@ import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.ScrubMessage;
 import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.BatchWriter;
@@ -22,13 +24,15 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Compares the checksums of each group's full replicas once per scrub interval, and has a replica that differs from the
  * majority copy the rows again. The leader asks for the end of its log, which no replica can have passed, so a busy
- * group is compared as well as an idle one.
+ * group is compared as well as an idle one. Every voter is asked, since the sides of a fork may have different full sites.
  *
  * <p>A voter whose disk has lost votes may have forked its groups before that was noticed. So all groups are also compared
  * after each rebuild of a lost voter, in about the time that the rebuild took.
@@ -40,16 +44,36 @@ public final class Scrubber {
     /** Long enough to read a group of several gigabytes. */
     private static final int COMPARISON_TIMEOUT_LEASES = 30;
 
+    /** What all replicas with rows have in common at one position, unless the group has forked or one is damaged. */
+    private record Version(long checksum, Placement placement) {
+        Version(ScrubMessage answer) {
+            this(answer.getChecksum(), answer.getState().getPlacement());
+        }
+    }
+
     private static final class Comparison {
         final long position;
         final long deadlineNanos;
-        final Map<Long, Integer> sitesByChecksum = new TreeMap<>();
+        final Map<Integer, ScrubMessage> checksumsBySite = new TreeMap<>();
         int awaitedSites;
+        int repliedSites;
 
         Comparison(long position, int awaitedSites, long deadlineNanos) {
             this.position = position;
             this.awaitedSites = awaitedSites;
             this.deadlineNanos = deadlineNanos;
+        }
+
+        int selectSites(Predicate<ScrubMessage> filter) {
+            return checksumsBySite.entrySet().stream()
+                    .filter(entry -> filter.test(entry.getValue()))
+                    .mapToInt(entry -> SiteSets.of(entry.getKey()))
+                    .reduce(0, (left, right) -> left | right);
+        }
+
+        int selectAgreeingSites(ScrubMessage answer) {
+            Version version = new Version(answer);
+            return selectSites(other -> new Version(other).equals(version));
         }
     }
 
@@ -61,6 +85,7 @@ public final class Scrubber {
     private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final ScrubSchedule schedule;
+    private final RecheckSchedule rechecks;
     private final ChecksumResponder responder;
     private final UploadCollector uploadCollector;
     private final ActiveGroups<Comparison> comparisons = new ActiveGroups<>();
@@ -94,6 +119,11 @@ public final class Scrubber {
         this.uploadCollector = uploadCollector;
         records = new ScrubRecords(runtime, batches);
         schedule = new ScrubSchedule(runtime, topology, replicas);
+        rechecks = new RecheckSchedule(runtime);
+        getDivergences().stream()
+                .map(Divergence::getGroupId)
+                .filter(records::hasUnrepairedDivergence)
+                .forEach(rechecks::addGroup);
         responder = new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner);
     }
 
@@ -112,13 +142,14 @@ public final class Scrubber {
             }
         });
         for (int count = 0; count < MAX_STARTS_PER_TICK && hasCapacity(); count++) {
-            String groupId = schedule.pollGroupId();
+            String recheckedGroupId = rechecks.pollGroupId();
+            String groupId = recheckedGroupId == null ? schedule.pollGroupId() : recheckedGroupId;
             if (groupId == null) {
                 return;
             }
             activeVisitCount++;
             replicas.withReplica(groupId, replica -> {
-                startComparison(replica);
+                startComparison(replica, recheckedGroupId != null);
                 startUploadCollection(replica);
             });
         }
@@ -179,7 +210,7 @@ public final class Scrubber {
                 && !batches.isBacklogged();
     }
 
-    private void startComparison(Replica replica) {
+    private void startComparison(Replica replica, boolean isRecheck) {
         VoterSet voters = localVoter.findVoters(replica);
         if (voters == null || comparisons.findState(replica) != null) {
             return;
@@ -187,12 +218,32 @@ public final class Scrubber {
         int sites = Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites();
         int leaderSite = replica.getPromisedBallot().getSite();
         int askingSite = SiteSets.contains(sites, leaderSite) ? leaderSite : Integer.numberOfTrailingZeros(sites);
-        boolean isAsking = askingSite == topology.getSite() || records.hasUnrepairedDivergence(replica.getGroupId());
+        boolean isAsking =
+                askingSite == topology.getSite() || isRecheck || records.hasUnrepairedDivergence(replica.getGroupId());
         if (isAsking && SiteSets.countSites(sites) > 1) {
-            Comparison comparison = new Comparison(replica.getLastPosition(), sites, computeDeadlineNanos());
+            int askedSites = sites | (voters.getLiveSites() & topology.getStorageSites());
+            Comparison comparison = new Comparison(replica.getLastPosition(), askedSites, computeDeadlineNanos());
             comparisons.putState(replica, comparison);
-            sendMessage(replica, sites, comparison, ScrubMessage.newBuilder().setQuery(true));
+            GroupState state = GroupState.newBuilder()
+                    .setPlacement(replica.getLatestPlacement())
+                    .build();
+            sendMessage(
+                    replica,
+                    askedSites,
+                    comparison,
+                    ScrubMessage.newBuilder().setQuery(true).setState(state));
         }
+    }
+
+    private void handleQuery(Replica replica, int site, ScrubMessage query) {
+        int rowSites = Placements.getRowSites(query.getState().getPlacement());
+        if (replica.hasRows()
+                && replica.getCommitPosition() > query.getPosition()
+                && Placements.getRowSites(replica.getPlacement()) != rowSites) {
+            // After a fork, no site that asks may have a log as long as this one.
+            rechecks.addGroup(replica.getGroupId());
+        }
+        responder.handleQuery(replica, site, query.getPosition(), SiteSets.contains(rowSites, topology.getSite()));
     }
 
     private long computeDeadlineNanos() {
@@ -202,10 +253,16 @@ public final class Scrubber {
 
     public void handleMessage(Replica replica, int site, ScrubMessage message) {
         switch (message.getKindCase()) {
-            case QUERY -> responder.handleQuery(replica, site, message.getPosition());
+            case QUERY -> handleQuery(replica, site, message);
             case REJECTION -> {
-                if (site <= topology.getSite() || !keptUntilNanosByGroupId.containsKey(replica.getGroupId())) {
-                    responder.handleRejection(replica, message.getPosition());
+                if (!outranksSite(replica, site)) {
+                    responder.handleRejection(replica, message);
+                }
+            }
+            case STATE_CORRECTION -> {
+                // Until the disk is verified, a resync may be storing rows.
+                if (!outranksSite(replica, site) && topology.isDiskVerified()) {
+                    responder.handleCorrection(replica, message);
                 }
             }
             case CHECKSUM, REFUSAL -> handleAnswer(replica, site, message);
@@ -223,6 +280,10 @@ public final class Scrubber {
         }
     }
 
+    private boolean outranksSite(Replica replica, int site) {
+        return site > topology.getSite() && keptUntilNanosByGroupId.containsKey(replica.getGroupId());
+    }
+
     private void handleAnswer(Replica replica, int site, ScrubMessage answer) {
         Comparison comparison = comparisons.findState(replica);
         if (comparison == null
@@ -231,8 +292,9 @@ public final class Scrubber {
             return;
         }
         comparison.awaitedSites = SiteSets.remove(comparison.awaitedSites, site);
-        if (answer.hasChecksum()) {
-            comparison.sitesByChecksum.merge(answer.getChecksum(), SiteSets.of(site), (left, right) -> left | right);
+        comparison.repliedSites |= SiteSets.of(site);
+        if (answer.hasChecksum() && answer.hasState()) {
+            comparison.checksumsBySite.put(site, answer);
         }
         if (comparison.awaitedSites == 0) {
             finishComparison(replica, comparison);
@@ -241,47 +303,93 @@ public final class Scrubber {
 
     private void finishComparison(Replica replica, Comparison comparison) {
         comparisons.removeState(replica);
-        Collection<Integer> agreeingSets = comparison.sitesByChecksum.values();
-        int answeredSites = agreeingSets.stream().reduce(0, (left, right) -> left | right);
+        int answeredSites = comparison.selectSites(_ -> true);
         if (SiteSets.countSites(answeredSites) > 1) {
             runtime.countEvent(EventCounts.Event.SCRUBBED_GROUPS);
         }
-        boolean isComplete = answeredSites == Placements.getRowSites(replica.getPlacement());
-        if (agreeingSets.size() > 1) {
-            // Without a majority, the rows that current reads return are kept: those of the asking leader.
-            int keptSites = agreeingSets.stream()
-                    .filter(sites -> 2 * SiteSets.countSites(sites) > SiteSets.countSites(answeredSites))
-                    .findFirst()
-                    .or(() -> agreeingSets.stream()
-                            .filter(sites -> isComplete && SiteSets.contains(sites, topology.getSite()))
-                            .findFirst())
-                    .orElse(answeredSites);
-            reportDivergence(replica, comparison, answeredSites & ~keptSites);
-        } else if (isComplete) {
+        if (localVoter.findVoters(replica) == null) {
+            rechecks.removeGroup(replica.getGroupId());
+        }
+        Collection<ScrubMessage> answers = comparison.checksumsBySite.values();
+        if (answers.stream().anyMatch(answer -> comparison.selectAgreeingSites(answer) != answeredSites)) {
+            reportDivergence(replica, comparison, chooseKeptAnswer(comparison));
+        } else if (hasAllReplies(comparison)
+                && answers.stream().anyMatch(answer -> hasAllChecksums(comparison, answer))) {
             records.removeUnrepairedDivergence(replica.getGroupId());
+            rechecks.removeGroup(replica.getGroupId());
         }
     }
 
+    private boolean hasAllReplies(Comparison comparison) {
+        return (topology.getStorageSites() & ~comparison.repliedSites) == 0;
+    }
+
+    /** Returns whether every row site of the placement in {@code answer} has sent a checksum. */
+    private static boolean hasAllChecksums(Comparison comparison, ScrubMessage answer) {
+        return (getRowSites(answer) & ~comparison.selectSites(_ -> true)) == 0;
+    }
+
+    private static int getRowSites(ScrubMessage answer) {
+        return Placements.getRowSites(answer.getState().getPlacement());
+    }
+
+    /** Without a majority, the rows that current reads return are kept: those of the asking leader. */
+    private Optional<ScrubMessage> chooseKeptAnswer(Comparison comparison) {
+        int answerCount = comparison.checksumsBySite.size();
+        return comparison.checksumsBySite.values().stream()
+                .filter(answer -> 2 * SiteSets.countSites(comparison.selectAgreeingSites(answer)) > answerCount)
+                .findFirst()
+                .or(() -> Optional.ofNullable(comparison.checksumsBySite.get(topology.getSite()))
+                        .filter(own -> hasAllChecksums(comparison, own) || isCompleteFork(comparison, own)))
+                // Demoted sites drop their rows by themselves, so they must not hold the only copies.
+                .filter(answer -> (comparison.selectAgreeingSites(answer) & getRowSites(answer)) != 0);
+    }
+
+    /** A row site of one side may be a witness of the other, and then never sends a checksum. */
+    private boolean isCompleteFork(Comparison comparison, ScrubMessage own) {
+        return hasAllReplies(comparison)
+                && comparison.selectSites(other -> getRowSites(other) != getRowSites(own)) != 0;
+    }
+
     /** No rows are discarded before the report is durable. */
-    private void reportDivergence(Replica replica, Comparison comparison, int rejectedSites) {
+    private void reportDivergence(Replica replica, Comparison comparison, Optional<ScrubMessage> keptAnswer) {
         runtime.countEvent(EventCounts.Event.DIVERGED_GROUPS);
         String groupId = replica.getGroupId();
-        records.addDivergence(Divergence.newBuilder()
+        rechecks.addGroup(groupId);
+        Divergence unrepaired = Divergence.newBuilder()
                 .setGroupId(groupId)
                 .setPosition(comparison.position)
-                .addAllRepairedSites(topology.listSiteNames(rejectedSites))
+                .build();
+        if (keptAnswer.isEmpty()) {
+            records.addDivergence(unrepaired);
+            return;
+        }
+        ScrubMessage kept = keptAnswer.get();
+        int keptSites = comparison.selectAgreeingSites(kept);
+        int rejectedSites = comparison.selectSites(answer -> answer.getChecksum() != kept.getChecksum());
+        boolean isKept = SiteSets.contains(keptSites, topology.getSite());
+        records.addDivergence(unrepaired.toBuilder()
+                .addAllRepairedSites(topology.listSiteNames(comparison.selectSites(_ -> true) & ~keptSites))
                 .build());
+        // A site that becomes a witness gets no later entries, so it could never confirm the repair.
+        if (Placements.isRowSite(kept.getState().getPlacement(), topology.getSite())) {
+            records.addDivergence(unrepaired);
+        }
         batches.runAfterSync(() -> replicas.withReplica(groupId, current -> {
-            boolean isKept = !SiteSets.contains(rejectedSites, topology.getSite());
-            if (rejectedSites != 0 && localVoter.findVoters(current) != null && (current.hasRows() || !isKept)) {
+            boolean isStillKept =
+                    current.hasRows() && (Placements.getRowSites(current.getPlacement()) & keptSites) != 0;
+            if (localVoter.findVoters(current) != null && (isStillKept || !isKept)) {
                 if (isKept) {
                     keptUntilNanosByGroupId.put(groupId, computeDeadlineNanos());
                 }
+                ScrubMessage.Builder message =
+                        ScrubMessage.newBuilder().setState(kept.getState()).setKeptSites(keptSites);
+                sendMessage(current, rejectedSites, comparison, message.setRejection(true));
                 sendMessage(
                         current,
-                        rejectedSites,
+                        comparison.repliedSites & ~keptSites & ~rejectedSites,
                         comparison,
-                        ScrubMessage.newBuilder().setRejection(true));
+                        message.setStateCorrection(true));
             }
         }));
     }

@@ -1,0 +1,201 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Divergence;
+import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.environment.DiskProof;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The scrubber ends a fork whose sides have any full sites, and discards no rows of a group that has not forked. */
+class PlacementForkScenarioTest {
+    /** With the default scrub interval, only the pass after C's rebuild visits the group. */
+    @ParameterizedTest
+    @CsvSource({
+        "3, ac, bc, 1, 1",
+        "3, ac, bc, 1, 3",
+        "3, ac, bc, 3, 1",
+        "3, ab, bc, 1, 1",
+        "3, abc, abc, 1, 1",
+        "3, abc, bc, 1, 1",
+        "3, ac, bca, 1, 1",
+        "5, acd, bce, 1, 1",
+        "5, acd, bce, 1, 3",
+        "5, acd, bce, 3, 1",
+        "5, abc, bca, 1, 1",
+        "5, abe, bad, 1, 1",
+        "5, ace, bcd, 1, 1",
+        "5, abcde, bacde, 1, 1"
+    })
+    void forkEndsInOneHistory(int siteCount, String firstSites, String secondSites, int firstCount, int secondCount) {
+        ScriptedCluster script = startCluster(Timing.DEFAULT, siteCount);
+        Runnable heal = forkGroup(script, firstSites, secondSites, firstCount, secondCount);
+
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(30 * LEASE_NANOS);
+
+        assertOneHistory(script);
+        if (firstCount == secondCount) {
+            assertThat(listDivergences(script)).isNotEmpty();
+        }
+        assertThat(listDivergences(script)).allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
+        long actionCount = script.readCount(GROUP_ID, A);
+        for (int site = 0; site < siteCount; site++) {
+            assertThat(script.readCount(GROUP_ID, site)).isEqualTo(actionCount + site);
+            script.commitWrite(site);
+        }
+        script.runFor(3 * LEASE_NANOS);
+        assertOneHistory(script);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, ac, bc", "5, acd, bce"})
+    void findingIsUnrepairedWhileRejectionsAreLost(int siteCount, String firstSites, String secondSites) {
+        ScriptedCluster script = startCluster(Timing.DEFAULT, siteCount);
+        Runnable heal = forkGroup(script, firstSites, secondSites, 1, 1);
+        Runnable deliverRejections =
+                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(listDivergences(script)).anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
+
+        deliverRejections.run();
+        script.runFor(60 * LEASE_NANOS);
+        assertOneHistory(script);
+        assertThat(listDivergences(script)).allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
+    }
+
+    /** C lags behind two changes of the placement, and the new full sites cannot copy the rows meanwhile. */
+    @ParameterizedTest
+    @CsvSource({"3, ac, ab, bc", "3, abc, ab, ba", "5, acd, abe, bde"})
+    void healthyGroupKeepsItsRowsWhileItsPlacementChangesAndAReplicaLags(
+            int siteCount, String firstSites, String secondSites, String thirdSites) {
+        Duration scrubInterval = Duration.ofNanos(LEASE_NANOS);
+        ScriptedCluster script =
+                startCluster(ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), scrubInterval), siteCount);
+        commitPlacement(script, A, firstSites);
+        script.commitWrite(A);
+        script.runFor(3 * LEASE_NANOS);
+        Runnable endLag = script.dropMessages(
+                sent -> sent.receiverSite() == C && !sent.message().hasScrub());
+        Runnable deliverChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk());
+
+        script.commitWrite(A);
+        script.runFor(8 * LEASE_NANOS);
+        commitPlacement(script, A, secondSites);
+        script.runFor(8 * LEASE_NANOS);
+        deliverChunks.run();
+        script.runFor(8 * LEASE_NANOS);
+        commitPlacement(script, A, thirdSites);
+        script.runFor(8 * LEASE_NANOS);
+        endLag.run();
+        script.runFor(8 * LEASE_NANOS);
+
+        assertThat(script.getCounter(A, "scrubbed_groups")).isPositive();
+        assertThat(script.sentMessages)
+                .noneMatch(sent -> sent.message().getScrub().hasRejection());
+        assertThat(listDivergences(script)).isEmpty();
+        script.auditCluster();
+    }
+
+    private static ScriptedCluster startCluster(Timing timing, int siteCount) {
+        ScriptedCluster script = new ScriptedCluster(timing, Collections.nCopies(siteCount, 1));
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        return script;
+    }
+
+    /** A (with D) and B (with E) each create the group with C's vote. A's side is cut off until the returned action runs. */
+    private static Runnable forkGroup(
+            ScriptedCluster script, String firstSites, String secondSites, int firstCount, int secondCount) {
+        // The safety checks would report the fork.
+        script.cluster.removeObserver(script.testbed.checker());
+        boolean hasFiveSites = script.cluster.getMachines().size() == 5;
+        List<Runnable> restarts = (hasFiveSites ? List.of(B, ScriptedCluster.E) : List.of(B))
+                .stream().map(site -> script.getMachine(site).killProcess()).toList();
+        script.runFor(LEASE_NANOS);
+        MachineData data = script.getMachine(C).getData();
+        MachineData.Backup backup = data.createBackup();
+        DiskProof proof = script.getHardware(C).proof;
+        long runId = proof.getRunId();
+        long syncedSequence = proof.getSyncedSequence();
+        commitHistory(script, A, firstSites, firstCount);
+        Runnable heal = hasFiveSites ? script.isolateSites(A, D) : script.isolateSites(A);
+        data.restoreBackup(backup, true).run();
+        proof.recordSync(runId, syncedSequence);
+        restarts.forEach(Runnable::run);
+        script.runFor(2 * LEASE_NANOS);
+        commitHistory(script, B, secondSites, secondCount);
+        return heal;
+    }
+
+    private static void commitHistory(ScriptedCluster script, int site, String fullSites, int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
+            script.commitWrite(site);
+        }
+        commitPlacement(script, site, fullSites);
+        script.runFor(LEASE_NANOS);
+    }
+
+    /** {@code fullSites} has one letter for each site, starting with the home. */
+    private static void commitPlacement(ScriptedCluster script, int site, String fullSites) {
+        SetPlacement.Builder placement = SetPlacement.newBuilder()
+                .setHomeSite(fullSites.substring(0, 1))
+                .addAllFullSites(fullSites.chars().mapToObj(Character::toString).toList());
+        script.awaitSuccesses(List.of(script.execute(
+                site,
+                script.createRequest(GROUP_ID)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .setSetPlacement(placement))
+                        .build())));
+    }
+
+    private static void assertOneHistory(ScriptedCluster script) {
+        List<ReplicaStatus> replicas = IntStream.range(
+                        0, script.cluster.getMachines().size())
+                .mapToObj(site -> script.describeReplica(GROUP_ID, site))
+                .toList();
+        List<ReplicaStatus> rowReplicas =
+                replicas.stream().filter(ReplicaStatus::getHasRows).toList();
+        assertThat(rowReplicas).isNotEmpty();
+        ReplicaStatus first = rowReplicas.getFirst();
+        assertThat(rowReplicas)
+                .allSatisfy(replica -> assertThat(replica)
+                        .extracting(
+                                ReplicaStatus::getCommitPosition,
+                                ReplicaStatus::getChecksum,
+                                ReplicaStatus::getFullSitesList)
+                        .containsExactly(first.getCommitPosition(), first.getChecksum(), first.getFullSitesList()));
+        assertThat(first.getFullSitesList())
+                .as("the full sites of %s", replicas)
+                .allMatch(name -> replicas.get(name.charAt(0) - 'a').getHasRows());
+    }
+
+    private static List<Divergence> listDivergences(ScriptedCluster script) {
+        return script.cluster.getMachines().stream()
+                .flatMap(machine -> Objects.requireNonNull(machine.getStatus()).getDivergencesList().stream())
+                .toList();
+    }
+}

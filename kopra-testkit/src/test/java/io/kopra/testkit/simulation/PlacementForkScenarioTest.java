@@ -13,12 +13,14 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.environment.DiskProof;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.proto.GroupMessage;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -65,11 +67,33 @@ class PlacementForkScenarioTest {
         assertOneHistory(script);
     }
 
+    /** An entry of the rejected side demotes the kept sites, so a rejection that arrives after it must discard nothing. */
     @ParameterizedTest
-    @CsvSource({"3, ac, bc", "5, acd, bce"})
-    void findingIsUnrepairedWhileRejectionsAreLost(int siteCount, String firstSites, String secondSites) {
+    @CsvSource({"3, ac, bc, 0", "3, ac, bc, 1", "5, acd, bce, 0", "5, acd, bce, 1", "5, abe, bad, 1"})
+    void writeDuringTheRepairLeavesOneHistory(int siteCount, String firstSites, String secondSites, int writingSite) {
         ScriptedCluster script = startCluster(Timing.DEFAULT, siteCount);
-        Runnable heal = forkGroup(script, firstSites, secondSites, 1, 1);
+        forkGroup(script, firstSites, secondSites, 1, 1).run();
+        script.addRule(transmission -> {
+            if (transmission.containsGroupMessage(GroupMessage.KindCase.SCRUB)) {
+                transmission.delayFrame(LEASE_NANOS / 2);
+            }
+        });
+        script.runUntil(() -> script.sentMessages.stream()
+                .anyMatch(sent -> sent.body().groupId().equals(GROUP_ID)
+                        && sent.message().getScrub().hasChecksum()));
+
+        script.commitWrite(writingSite);
+        script.runFor(40 * LEASE_NANOS);
+
+        assertOneHistory(script);
+        assertThat(script.readCount(GROUP_ID, A)).isPositive();
+    }
+
+    /** With five sites, the asker's rejection of its own rows, which takes no link, cannot end the fork. */
+    @Test
+    void findingIsUnrepairedWhileRejectionsAreLost() {
+        ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
+        Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
         Runnable deliverRejections =
                 script.dropMessages(sent -> sent.message().getScrub().hasRejection());
 

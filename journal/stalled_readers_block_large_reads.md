@@ -32,4 +32,4 @@ stopped. It is reset only while other responses are dropped, and can resume from
 
 **Failed attempt.** The test's watches never started: on an unconnected channel, a blocking stub starts its call only in the first read.
 
-**Test.** `StalledStreamEvictorTest`. In the tester's script, the first read succeeded after four counted refusals, and the later read and the backup succeeded.
+**Test.** `StalledStreamEvictorTest`, and `BlockedStreamsTest`, added because the former still passed when window updates were ignored. In the tester's script, the first read succeeded after four counted refusals, and the later read and the backup succeeded.

@@ -122,11 +122,6 @@ public final class VoterSet {
         return isOwnDiskFull ? SiteSets.remove(sites, ownSite) : sites;
     }
 
-    /** Returns the other sites whose last heartbeat reported a full disk. */
-    public int getFullDiskPeerSites() {
-        return SiteSets.remove(selectSites(peer -> peer.lastHeartbeat.getIsDiskFull()), ownSite);
-    }
-
     public boolean hasWritableMajority(boolean isOwnDiskFull) {
         return SiteSets.countSites(getWritableSites(isOwnDiskFull)) >= getMajority();
     }

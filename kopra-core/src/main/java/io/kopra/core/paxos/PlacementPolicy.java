@@ -85,25 +85,6 @@ public final class PlacementPolicy {
         return placement.build();
     }
 
-    /** Returns the latest placement, with enough promoted witnesses for a majority of rows on disks with space, if there are any. */
-    public Placement promoteBesideFullDisks(Replica replica, VoterSet voters) {
-        Placement current = replica.getLatestPlacement();
-        int rowSites = Placements.getRowSites(current) & ~voters.getFullDiskPeerSites();
-        int candidates = voters.getWritableSites(runtime.isDiskFull()) & topology.getStorageSites() & ~rowSites;
-        int missingCount = voters.getMajority() - SiteSets.countSites(rowSites);
-        if (missingCount <= 0 || missingCount > SiteSets.countSites(candidates)) {
-            return current;
-        }
-        int promotedSites = current.getPromotedSites();
-        for (; missingCount > 0; missingCount--) {
-            promotedSites |= SiteSets.of(voters.findNearestSite(topology.getSite(), candidates & ~promotedSites));
-        }
-        return current.toBuilder()
-                .setPromotedSites(promotedSites)
-                .setReplicaChangePosition(replica.getLastPosition() + 1)
-                .build();
-    }
-
     /**
      * Returns the placement that {@code request} asks for.
      *
@@ -165,11 +146,7 @@ public final class PlacementPolicy {
         int liveSites = voters.getLiveSites();
         int promotedSites = placement.getPromotedSites();
         if ((placement.getFullSites() & ~liveSites) == 0) {
-            return promotedSites != 0
-                            && (placement.getFullSites() & voters.getFullDiskPeerSites()) == 0
-                            && hasCaughtUp(replica, placement.getFullSites())
-                    ? 0
-                    : promotedSites;
+            return promotedSites != 0 && hasCaughtUp(replica, placement.getFullSites()) ? 0 : promotedSites;
         }
         long cutoffNanos = runtime.getNowNanos()
                 - runtime.settings().timing().promotionDelay().toNanos();

@@ -206,9 +206,8 @@ public final class Retention {
                 lowestPosition = Math.min(lowestPosition, Math.max(positions[site], replica.getStablePosition()));
             }
         }
-        boolean waitsForAll = placement.getPromotedSites() == 0
-                && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES
-                && replica.getActivity().blockedDeletePosition <= replica.getStablePosition();
+        boolean waitsForAll =
+                placement.getPromotedSites() == 0 && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES;
         return Math.max(replica.getStablePosition(), waitsForAll ? lowestPosition : majorityPosition);
     }
 

@@ -19,9 +19,6 @@ public final class Activity {
 
     public long appliedEpoch;
 
-    /** The position of this leader's last row delete that a full disk cannot reach, because it has missed a put. */
-    public long blockedDeletePosition;
-
     /** The earliest time of the next request for missing entries. */
     public long nextFetchNanos;
 

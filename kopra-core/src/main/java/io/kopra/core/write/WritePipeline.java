@@ -15,7 +15,6 @@ import io.kopra.core.execution.CrashSuspicion;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.model.Ballots;
-import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.PlacementPolicy;
@@ -42,7 +41,6 @@ import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.BackupCuts;
-import io.kopra.core.transaction.DeleteOnlyEntries;
 import io.kopra.core.transaction.EvaluationContext;
 import io.kopra.core.transaction.Evaluator;
 import java.time.Duration;
@@ -452,25 +450,6 @@ public final class WritePipeline {
                 job.getInputs().subList(results.size(), job.getInputs().size()));
         if (!entries.isEmpty()) {
             replicator.proposeEntries(replica, entries);
-            bypassFullDisks(replica, entries);
-        }
-    }
-
-    /**
-     * A full disk takes no entry after a put. So the deletes among {@code entries} become stable without it, and it then
-     * drops all of the group's rows, and copies the remaining ones when it has space.
-     */
-    private void bypassFullDisks(Replica replica, List<Entry> entries) {
-        VoterSet voters = localVoter.getVoters(replica);
-        if ((voters.getFullDiskPeerSites() & Placements.getRowSites(replica.getLatestPlacement())) != 0
-                && voters.hasWritableMajority(runtime.isDiskFull())
-                && entries.stream().anyMatch(DeleteOnlyEntries::isRowDelete)
-                && DeleteOnlyEntries.mayHaveUnstablePut(replica)) {
-            replica.getActivity().blockedDeletePosition = replica.getLastPosition();
-            Placement placement = policy.promoteBesideFullDisks(replica, voters);
-            if (!placement.equals(replica.getLatestPlacement())) {
-                proposeEmptyEntry(replica, placement);
-            }
         }
     }
 

@@ -14,7 +14,6 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.core.membership.ShardMaps;
-import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Call;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -26,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each remedy for a full disk works while the disk is full. */
 class FullDiskScenarioTest {
-    private ScriptedCluster script = ScriptedCluster.startWithGroup();
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
 
     @Test
     void servesReadsAndDeletesAfterAPowerLoss() {
@@ -69,62 +68,16 @@ class FullDiskScenarioTest {
         assertThat(getCommitPosition(C)).isEqualTo(deletionPosition);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"a,b,c", "a,b,c,d"})
-    void rowDeleteFreesAFullDiskThatHasMissedAPut(String fullSites) {
-        CommitRequest.Builder commit = createCommit();
-        commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of(fullSites.split(",")));
-        executeCommit(commit);
-        script.commitWrites(A, List.of(GROUP_ID), 20);
-        List<Runnable> releases = fillDisks(C);
-        script.commitWrite(A);
-        deleteRow();
-
-        assertThat(getCommitPosition(C)).isEqualTo(getCommitPosition(A));
-        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isFalse();
-        assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isTrue();
-
-        releases.forEach(Runnable::run);
-        script.runFor(8 * LEASE_NANOS);
-        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isTrue();
-        // The first write tells the leader that the site has caught up, and the second demotes the witness.
-        for (int count = 0; count < 2; count++) {
-            script.commitWrite(A);
-            script.runFor(3 * LEASE_NANOS);
-        }
-        assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isEqualTo(fullSites.contains("d"));
-    }
-
     @Test
-    void rowDeleteCopiesNoGroupIfTheFullDiskHasMissedNoPut() {
-        script.commitWrites(A, List.of(GROUP_ID), 20);
-        fillDisks(C);
-        deleteRow();
-
-        assertThat(getCommitPosition(C)).isEqualTo(getCommitPosition(A));
-        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isTrue();
-        assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isFalse();
-    }
-
-    @Test
-    @KnownBug(name = "row_deletes_wait_without_spare_storage_site", failure = "the commit position on the full disk")
-    void rowDeleteReachesAFullDiskIfNoWitnessCanBePromoted() {
-        script = ScriptedCluster.startWithGroup(Timing.DEFAULT, 1 << D | 1 << E);
+    @KnownBug(name = "row_deletes_wait_behind_missed_puts", failure = "the commit position on the full disk")
+    void rowDeleteReachesAFullDiskThatHasMissedAPut() {
         script.commitWrites(A, List.of(GROUP_ID), 20);
         fillDisks(C);
         script.commitWrite(A);
-        deleteRow();
-
-        assertThat(getCommitPosition(C))
-                .as("the commit position on the full disk")
-                .isEqualTo(getCommitPosition(A));
-    }
-
-    private void deleteRow() {
-        long previousPosition = getCommitPosition(A);
         CommitRequest.Builder commit = createCommit();
         // The simulator's model permits no other row changes than its actions, so this key has no row.
         commit.getWritesBuilder().addMutationsBuilder().setDelete(ByteString.copyFromUtf8("absent"));
+
         Call.Builder call = Call.newBuilder();
         call.setRequest(script.createRequest(GROUP_ID).setTimeoutMillis(100).setCommit(commit));
         // The model also accepts no acknowledgement of such a commit, so the call times out before it commits.
@@ -133,7 +86,11 @@ class FullDiskScenarioTest {
         script.runFor(LEASE_NANOS / 2);
         deliverAccepts.run();
         script.runFor(5 * LEASE_NANOS);
-        assertThat(getCommitPosition(A)).isGreaterThan(previousPosition);
+        assertThat(getCommitPosition(A)).isEqualTo(23);
+
+        assertThat(getCommitPosition(C))
+                .as("the commit position on the full disk")
+                .isEqualTo(getCommitPosition(A));
     }
 
     @Test

@@ -22,6 +22,7 @@ import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -84,16 +85,18 @@ final class BackupRestoreCommand implements KopraCommand {
         try (KopraClient client = new KopraClient(options.connection.loadConfig());
                 AdminClient admin = options.connection.openAdminClient();
                 Repository repository = options.openRepository(id -> restoresAll || id.equals(groupId), terminal)) {
+            ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
+            List<String> scope = new ArrayList<>(listScopeArguments());
+            scope.add("in cluster " + control.getShardMap().getClusterId());
             Backup backup;
             long runId;
             if (resumedRunId == null) {
                 backup = repository.openBackup(backupId);
-                runId = RestoreRunIds.generateRunId(backup, listScopeArguments());
+                runId = RestoreRunIds.generateRunId(backup, scope);
             } else {
                 runId = HexFormat.fromHexDigitsToLong(resumedRunId);
-                backup = RestoreRunIds.openRunBackup(repository, runId, backupId, listScopeArguments());
+                backup = RestoreRunIds.openRunBackup(repository, runId, backupId, scope);
             }
-            ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
             TaskRunner runner = restoresAll
                     ? options.createClusterRunner(
                             repository, client, control, DEFAULT_NODE_MEGABYTES_PER_SECOND, terminal)

@@ -246,6 +246,25 @@ class BackupRestoreTest {
                 .isEqualTo(position);
     }
 
+    @Test
+    void resumeInAnotherClusterIsRefused() throws IOException {
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "create", file);
+        long position = commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
+        String runId;
+        try (TestCluster newCluster = new TestCluster(directory, "new")) {
+            runId = newCluster
+                    .runBackupCommand(0, "restore", file, "--all")
+                    .get("run_id")
+                    .getAsString();
+        }
+
+        assertThat(runRestore(1, "--all --resume=" + runId).toString()).contains("repeat the options of that run");
+
+        assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
+                .isEqualTo(position);
+    }
+
     private JsonObject runRestore(int expectedExitStatus, String options) {
         return cluster.runBackupCommand(
                 expectedExitStatus,

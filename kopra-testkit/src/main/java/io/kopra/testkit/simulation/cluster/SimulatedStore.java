@@ -89,6 +89,7 @@ public final class SimulatedStore implements OrderedStore {
     private long requestedSequence;
 
     private int openSnapshotCount;
+    private boolean isExhausted;
 
     /** {@code beforeDiskOperation} runs before each change to the files, and may kill the process by throwing. */
     SimulatedStore(SeededRandom random, Runnable beforeDiskOperation) {
@@ -134,6 +135,11 @@ public final class SimulatedStore implements OrderedStore {
     /** Returns the number of snapshots that the running process has not closed. */
     public int getOpenSnapshotCount() {
         return openSnapshotCount;
+    }
+
+    /** While set, no checkpoint becomes durable, as with no free space. The WAL then cannot reuse its live segments. */
+    public void setExhausted(boolean isExhausted) {
+        this.isExhausted = isExhausted;
     }
 
     /** Changes a row behind the node's back, with its next write, as a bug or a memory error would. */
@@ -184,7 +190,7 @@ public final class SimulatedStore implements OrderedStore {
     /** Does the work of the checkpoint thread. Checkpoints become durable only on request, so that a crash loses many. */
     void runMaintenance() throws IOException {
         now = now.plus(CLOCK_STEP);
-        index.setStalled(readFlushedProgress().appliedSequence() >= requestedSequence);
+        index.setStalled(isExhausted || readFlushedProgress().appliedSequence() >= requestedSequence);
         getStore().runMaintenance(false);
     }
 

@@ -1,0 +1,29 @@
+# Deletes on disks with no free space make current reads fail
+
+Open. Found by an independent model testing position jumps on full file systems. Release 0.2.0 has it too.
+
+## How it showed
+
+Another program took all free space on every node. After about 2 MB of deletes in one group, the current reads of all groups gave `NO_MAJORITY`.
+[Storage](../docs/storage.md) promises that writes wait and reads work.
+
+## Cause
+
+A full disk accepts deletes. They fill the preallocated WAL segments, and no checkpoint can complete to release one. The next append waits for space in
+`StoragePipeline.retryWhileDiskFull`. `BatchWriter.isWalStalled` sees only the age of the oldest unsynced batch, so it treats that wait as a hung disk. Then:
+
+1. `LeaseHolder` stops renewing its leases, so reads need a majority. That is intended: a reader that cannot confirm entries must not delay commits.
+2. `FailureDetector` reports the node as unhealthy. Once a majority does, `ReadService` refuses the read, although every voter could answer its position query.
+
+## Failed attempt
+
+The health check ignored a stall while `isDiskFull()`. The test then passed, which confirms step 2 as the cause. But `isDiskFull()` only means that free space is below the reserve.
+In a simulation with all five disks below the reserve and a hung sync at the leader, a delete and a current read of its group then each failed after 100 s of retries.
+Without the change, the delete took 3 s and the read 0.08 s. So one node's failure would stop a group, and the change was dropped.
+
+A fix probably needs a separate heartbeat state: a node that cannot write is no candidate for leadership, but counts toward the majority of a read. That was not attempted.
+
+## Test
+
+`ExhaustedDiskScenarioTest.servesCurrentReadsWhileADeleteInAnotherGroupWaits` is expected to fail, with `NO_MAJORITY` and a stalled WAL.
+`servesCurrentReadsOfIdleGroups` is the control: with no delete, the reads succeed.

@@ -1,0 +1,92 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Positions;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Response;
+import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.Machine;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Current reads while no node can extend its WAL or complete a checkpoint. */
+class ExhaustedDiskScenarioTest {
+    /** One entry for each of these groups needs more blocks than the preallocated WAL segments have. */
+    private static final List<String> IDLE_GROUP_IDS = ScriptedCluster.listGroupIds(128);
+
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    @BeforeEach
+    void createIdleGroups() {
+        script.createGroups(IDLE_GROUP_IDS);
+    }
+
+    @Test
+    void servesCurrentReadsOfIdleGroups() {
+        exhaustDisks();
+
+        IDLE_GROUP_IDS.forEach(groupId -> assertReadSucceeds(groupId, "with no jump and no delete"));
+    }
+
+    @Test
+    @KnownBug(name = "jump_entries_fail_reads_without_space", failure = "after a position jump")
+    void servesCurrentReadsOfIdleGroupsAfterAJump() {
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+                .isNull();
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.commitWrite(A)).isGreaterThan(Positions.MIN_JUMP);
+        exhaustDisks();
+
+        IDLE_GROUP_IDS.forEach(groupId -> assertReadSucceeds(groupId, "after a position jump"));
+    }
+
+    @Test
+    @KnownBug(name = "deletes_without_space_fail_reads", failure = "while a delete waits for WAL space")
+    void servesCurrentReadsWhileADeleteInAnotherGroupWaits() {
+        exhaustDisks();
+        assertThat(IDLE_GROUP_IDS.stream().map(this::deleteGroup).anyMatch(Response::hasError))
+                .as("whether a delete has failed")
+                .isTrue();
+        script.runFor(2 * LEASE_NANOS);
+
+        assertReadSucceeds(GROUP_ID, "while a delete waits for WAL space");
+    }
+
+    private void exhaustDisks() {
+        script.runFor(5 * LEASE_NANOS);
+        for (Machine machine : script.cluster.getMachines()) {
+            machine.getHardware().fullDisk.addHold();
+            machine.getHardware().disk.setExhausted(true);
+            machine.getHardware().store.setExhausted(true);
+        }
+        script.runFor(LEASE_NANOS);
+    }
+
+    private Response deleteGroup(String groupId) {
+        CommitRequest.Builder commit = script.testbed
+                .client()
+                .createCommit(script.testbed.registry().allocateId())
+                .setDeleteGroup(DeleteGroup.getDefaultInstance());
+        return script.submit(A, script.createRequest(groupId).setCommit(commit).build())
+                .awaitResponse();
+    }
+
+    private void assertReadSucceeds(String groupId, String condition) {
+        Response response = script.submit(A, script.createRead(groupId)).awaitResponse();
+        assertThat(response.hasError())
+                .withFailMessage(
+                        "The current read of groupId=%s failed %s: errorCode=%s, isWalStalled=%s",
+                        groupId,
+                        condition,
+                        response.getError().getCode(),
+                        script.getMachine(A).getStatus().getIsWalStalled())
+                .isFalse();
+    }
+}

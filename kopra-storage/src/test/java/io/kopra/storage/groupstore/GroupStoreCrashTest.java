@@ -59,6 +59,7 @@ class GroupStoreCrashTest {
                 hasCrashed = false;
             } catch (IOException e) {
                 trial.restartAfterCrash(true);
+                assertThat(trial.replayCount).isZero();
             }
         }
         assertThat(operationCount).isGreaterThan(80);
@@ -117,7 +118,8 @@ class GroupStoreCrashTest {
             snapshots.clear();
             fixture.openStore();
             assertThat(fixture.sequence).isGreaterThanOrEqualTo(flushedSequence);
-            modelsBySequence.keySet().retainAll(Set.of(fixture.sequence));
+            long prefixSequence = fixture.store.readFlushedProgress().redoSequence() - 1;
+            modelsBySequence.keySet().retainAll(Set.copyOf(List.of(prefixSequence, fixture.sequence)));
             replaySlicedWrites();
             try (StoreSnapshot snapshot = fixture.store.acquireSnapshot()) {
                 getModel().compareAllRows(snapshot);
@@ -128,6 +130,9 @@ class GroupStoreCrashTest {
         private void replaySlicedWrites() throws IOException {
             long redoSequence = fixture.store.readFlushedProgress().redoSequence();
             if (redoSequence <= fixture.sequence) {
+                try (StoreSnapshot snapshot = fixture.store.acquireSnapshot()) {
+                    modelsBySequence.get(redoSequence - 1).compareIndexTables(snapshot);
+                }
                 fixture.store.applyWrites(
                         writesBySequence.subMap(redoSequence, true, fixture.sequence, true).values().stream()
                                 .flatMap(List::stream)

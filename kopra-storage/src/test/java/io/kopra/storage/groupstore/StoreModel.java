@@ -110,6 +110,11 @@ public record StoreModel(Map<Table, NavigableMap<ByteString, ByteString>> tables
         return rows.subMap(start, true, rows.comparator().compare(start, end) < 0 ? end : start, false);
     }
 
+    void compareIndexTables(StoreSnapshot snapshot) {
+        INDEX_TABLES.forEach(
+                table -> compareScan(snapshot, table, ByteString.EMPTY, StoreKeys.GROUP_END, false, Integer.MAX_VALUE));
+    }
+
     private void compareScan(
             StoreSnapshot snapshot, Table table, ByteString start, ByteString end, boolean isReverse, int rowLimit) {
         NavigableMap<ByteString, ByteString> expectedRows = selectRange(tables.get(table), start, end);

@@ -15,6 +15,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MemberReport;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,41 @@ class MapPlannerTest {
                 .map(shard -> ShardRecords.countVoters(shard, id -> id > 10))
                 .contains(2)
                 .doesNotContain(3);
+    }
+
+    @Test
+    @KnownBug(name = "abandoned_members_never_rebuilt", failure = "the abandoned members after all nodes returned")
+    void rebuildsTwoAbandonedMembersThatAreSourcesOfEachOthersShards() {
+        shardMap = ShardMaps.createShardMap(
+                "test",
+                createMap(3, 1, 64).getSitesList(),
+                List.of(
+                        createNode("a0", 0),
+                        createNode("a1", 0),
+                        createNode("a2", 0),
+                        createNode("b0", 1),
+                        createNode("c0", 2)),
+                64);
+        int systemVoterId =
+                shardMap.getShards(ShardRecords.computeSystemShard(shardMap)).getMemberIds(0);
+        List<Member> forcedMembers = listMembers(0).stream()
+                .filter(member -> member.getMemberId() != systemVoterId)
+                .toList();
+        downIds.add(forcedMembers.getLast().getMemberId());
+        abandonSkippedMember(forcedMembers.getFirst(), getMember("b0"));
+        abandonSkippedMember(forcedMembers.getLast(), getMember("c0"));
+
+        for (int round = 0; round < 100; round++) {
+            planOnce(shardMap.getMembersList().stream()
+                    .filter(member -> member.getState() == MemberState.INVITED)
+                    .collect(Collectors.toMap(Member::getMemberId, _ -> 1L)));
+        }
+
+        assertThat(shardMap.getMembersList())
+                .filteredOn(Member::getIsAbandoned)
+                .as("the abandoned members after all nodes returned")
+                .isEmpty();
+        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
     }
 
     @ParameterizedTest
@@ -274,6 +310,15 @@ class MapPlannerTest {
         shardMap = OperatorChanges.applyChange(shardMap, change.build(), 1, 0);
     }
 
+    private void abandonSkippedMember(Member forced, Member skipped) {
+        downIds.add(skipped.getMemberId());
+        skippedIds.put(forced.getMemberId(), List.of(skipped.getMemberId()));
+        planOnce(Map.of());
+        assertThat(getMember(skipped.getNodeName()).getIsAbandoned()).isTrue();
+        skippedIds.clear();
+        downIds.clear();
+    }
+
     private void settleMap() {
         for (int round = 0; round < 100 && !ShardMaps.isSettled(shardMap); round++) {
             planOnce(shardMap.getMembersList().stream()
@@ -298,7 +343,8 @@ class MapPlannerTest {
         for (int index = 0; index < shardMap.getShardsCount(); index++) {
             Shard shard = shardMap.getShards(index);
             int shardIndex = index;
-            shard.getJoinsList()
+            shard.getJoinsList().stream()
+                    .filter(join -> !join.getIsVacant())
                     .forEach(join -> reports.computeIfPresent(
                             shard.getMemberIds(join.getSite()),
                             (_, report) -> report.toBuilder()

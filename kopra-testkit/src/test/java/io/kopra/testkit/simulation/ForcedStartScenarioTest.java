@@ -12,6 +12,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
@@ -126,6 +127,44 @@ class ForcedStartScenarioTest {
         script.getMachine(A).killProcess();
         assertThat(script.readCount(forcedGroupId, B)).isEqualTo(2);
         assertThat(script.readCount(otherGroupId, B)).isEqualTo(4);
+    }
+
+    @Test
+    @KnownBug(name = "abandoned_member_loss_reports_ignored", failure = "It has no answer from [b1]")
+    void restoredNodeIsRebuiltIfOnlyAnAbandonedMemberReportsItsLoss() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        Machine forced = findMachineInC(script, true);
+        Machine neighbor = findMachineInC(script, false);
+        String forcedGroupId = findGroupId(script, forced);
+        String otherGroupId = findGroupId(script, neighbor);
+        script.createGroups(List.of(forcedGroupId, otherGroupId));
+        int neighborId = getStatus(neighbor).getMemberId();
+        // The safety checks would report the commits that the restored disks lose.
+        script.cluster.removeObserver(script.testbed.checker());
+        Runnable reconnectA = script.isolateSites(A);
+        script.runFor(2 * LEASE_NANOS);
+        MachineData.Backup forcedBackup = forced.getData().createBackup();
+        MachineData.Backup neighborBackup = neighbor.getData().createBackup();
+        script.commitWrites(B, List.of(forcedGroupId, otherGroupId), 3);
+        script.runFor(LEASE_NANOS);
+        Runnable restartNeighbor = neighbor.getData().restoreBackup(neighborBackup, false);
+        Runnable restartForced = forced.getData().restoreBackup(forcedBackup, false);
+        reconnectA.run();
+        script.runFor(5 * LEASE_NANOS);
+        Runnable reconnectB = script.isolateSites(B);
+        restartForced.run();
+        forceStartAfterReboot(script, List.of(forced));
+        script.commitWrites(A, List.of(forcedGroupId), 1);
+        reconnectB.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.getMachine(B).getData().allowLossReport();
+
+        restartNeighbor.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(getStatus(neighbor).getWaitingReason()).isEmpty();
+        assertThat(getStatus(neighbor).getMemberId()).isGreaterThan(neighborId);
+        assertThat(script.readCount(otherGroupId, C)).isEqualTo(3);
     }
 
     private static Machine findMachineInC(ScriptedCluster script, boolean storesSystemShard) {

@@ -13,6 +13,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -58,6 +59,44 @@ class ForwardingScenarioTest {
 
     @Test
     void forwardedReadWaitsForALargeResponseOnASlowLink() {
+        Request read = prepareLargeReadOnSlowLinks();
+        long previousForwardCount = script.getCounter(D, "forwarded_requests");
+
+        Response response = script.submit(D, read).awaitResponse();
+
+        assertThat(response.getError().getMessage()).isEmpty();
+        assertThat(response.getResultsList())
+                .filteredOn(result -> result.getValue().size() == 1_000_000)
+                .hasSize(7);
+        assertThat(script.getCounter(D, "forwarded_requests")).isEqualTo(previousForwardCount + 1);
+    }
+
+    @Test
+    @KnownBug(name = "twice_forwarded_large_read_never_completes", failure = "the error of the twice-forwarded read")
+    void twiceForwardedReadWaitsForALargeResponseOnASlowLink() {
+        Machine added = script.cluster.addMachine(D);
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(added.createMember())))
+                .isNull();
+        script.awaitSettledMembers();
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDrain("d1")))
+                .isNull();
+        script.awaitSettledMembers();
+        assertThat(script.cluster.findVoter(GROUP_ID, D)).isEqualTo(added);
+        assertThat(script.submit(D, script.createRead(GROUP_ID)).awaitResponse().hasError())
+                .isFalse();
+
+        Response response = script.submit(D, prepareLargeReadOnSlowLinks()).awaitResponse();
+
+        assertThat(response.getError().getMessage())
+                .as("the error of the twice-forwarded read")
+                .isEmpty();
+        assertThat(response.getResultsList())
+                .filteredOn(result -> result.getValue().size() == 1_000_000)
+                .hasSize(7);
+    }
+
+    /** Writes a row of 1 MB, limits the links to 1 MiB/s, and returns a request that reads the row 7 times. */
+    private Request prepareLargeReadOnSlowLinks() {
         ByteString key = ByteString.copyFromUtf8("large");
         Action action = script.testbed
                 .registry()
@@ -71,18 +110,9 @@ class ForwardingScenarioTest {
         script.runFor(LEASE_NANOS);
         script.cluster.getNetwork().limitBandwidth(1 << 20);
         Query query = Query.newBuilder().setGet(key).build();
-        Request read = script.createRequest(GROUP_ID)
+        return script.createRequest(GROUP_ID)
                 .setRead(Ledger.createRead(Consistency.CURRENT).addAllQueries(Collections.nCopies(7, query)))
                 .build();
-        long previousForwardCount = script.getCounter(D, "forwarded_requests");
-
-        Response response = script.submit(D, read).awaitResponse();
-
-        assertThat(response.getError().getMessage()).isEmpty();
-        assertThat(response.getResultsList())
-                .filteredOn(result -> result.getValue().size() == 1_000_000)
-                .hasSize(7);
-        assertThat(script.getCounter(D, "forwarded_requests")).isEqualTo(previousForwardCount + 1);
     }
 
     private List<Response> readRepeatedly(int leaseCount) {

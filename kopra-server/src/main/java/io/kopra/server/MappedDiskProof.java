@@ -46,7 +46,7 @@ public final class MappedDiskProof implements DiskProof {
     private static final int FIELD_COUNT = 3;
 
     /** A directory that is absent may only have moved, so its proof is kept until it is one of too many. Each takes a page. */
-    private static final int MAX_ORPHAN_COUNT = 1_024;
+    static final int MAX_ORPHAN_COUNT = 1_024;
 
     private interface LinkFilter {
         boolean matchesLink(Path link) throws IOException;
@@ -91,8 +91,7 @@ public final class MappedDiskProof implements DiskProof {
     @Override
     public void selectMember(String clusterId, int memberId, String address) {
         try {
-            String identity = String.join("\n", Files.readString(BOOT_ID_FILE), clusterId, "" + memberId, address);
-            Path link = createDirectory().resolve(computeHash(identity).toString());
+            Path link = resolveLink(clusterId, memberId, address);
             pendingLink = link;
             memory = readFile(link);
         } catch (IOException e) {
@@ -171,6 +170,11 @@ public final class MappedDiskProof implements DiskProof {
             throw new IOException("%s does not belong to user %s".formatted(directory, user.getName()));
         }
         return directory;
+    }
+
+    static Path resolveLink(String clusterId, int memberId, String address) throws IOException {
+        String identity = String.join("\n", Files.readString(BOOT_ID_FILE), clusterId, "" + memberId, address);
+        return createDirectory().resolve(computeHash(identity).toString());
     }
 
     private static Path resolveFile(Path link) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.core.environment.DiskProof;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.FileTime;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,14 +72,36 @@ class MappedDiskProofTest {
     @Test
     void freesTheProofOfADeletedDataDirectoryOnlyInItsOwnContainer() throws IOException {
         Path deletedDirectory = Files.createDirectory(dataDirectory.resolve("data"));
-        recordSyncInContainer(deletedDirectory, 1, clusterId);
+        recordSyncInContainer(deletedDirectory, 1, clusterId, 0);
         Files.delete(deletedDirectory);
 
-        recordSyncInContainer(otherDirectory, 2, "other-" + clusterId);
+        recordSyncInContainer(otherDirectory, 2, "other-" + clusterId, 0);
         assertProof(openProof(dataDirectory, 1), 7, 100);
 
-        recordSyncInContainer(otherDirectory, 2, clusterId);
+        recordSyncInContainer(otherDirectory, 2, clusterId, 0);
         assertThat(openProof(dataDirectory, 1).getRunId()).isZero();
+    }
+
+    @Test
+    void freesOnlyTheOldestOrphanAboveMaxOrphanCount() throws IOException {
+        for (int memberId = 1; memberId <= 2; memberId++) {
+            Path deletedDirectory = Files.createDirectory(dataDirectory.resolve("data" + memberId));
+            recordSyncInContainer(deletedDirectory, memberId, clusterId, 1);
+            Path link = MappedDiskProof.resolveLink(clusterId, memberId, ADDRESS);
+            Files.getFileAttributeView(link, BasicFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+                    .setTimes(FileTime.fromMillis(memberId * 1_000L), null, null);
+            Files.delete(deletedDirectory);
+        }
+
+        recordSyncInContainer(otherDirectory, 3, clusterId, 1);
+
+        assertThat(openProof(dataDirectory, 1).getRunId()).isZero();
+        assertProof(openProof(dataDirectory, 2), 7, 100);
+    }
+
+    @Test
+    void defaultMaxOrphanCountIsBounded() {
+        assertThat(MappedDiskProof.MAX_ORPHAN_COUNT).isEqualTo(1_024);
     }
 
     @Test
@@ -96,8 +121,8 @@ class MappedDiskProofTest {
         return proof;
     }
 
-    private void recordSyncInContainer(Path directory, int memberId, String containerName) {
-        DiskProof proof = new MappedDiskProof(directory, containerName, 0);
+    private void recordSyncInContainer(Path directory, int memberId, String containerName, int maxOrphanCount) {
+        DiskProof proof = new MappedDiskProof(directory, containerName, maxOrphanCount);
         proof.selectMember(clusterId, memberId, ADDRESS);
         proof.recordSync(7, 100);
     }

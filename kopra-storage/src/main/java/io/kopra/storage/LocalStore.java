@@ -23,8 +23,11 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     /** Opens or creates the store, and migrates one of format 1, which may take long. */
     static LocalStore open(DataDirectory directory, long memoryBytes, Consumer<Throwable> readFailureListener)
             throws IOException {
-        return open(
-                directory, memoryBytes, directory.createPagesDirectory().toFile()::getUsableSpace, readFailureListener);
+        return open(directory, memoryBytes, createFreeBytesSupplier(directory), readFailureListener);
+    }
+
+    static LongSupplier createFreeBytesSupplier(DataDirectory directory) throws IOException {
+        return directory.createPagesDirectory().toFile()::getUsableSpace;
     }
 
     static LocalStore open(

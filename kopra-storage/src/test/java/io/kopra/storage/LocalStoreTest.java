@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -270,6 +271,17 @@ class LocalStoreTest {
 
         openStore().close();
         assertThat(formatFile).hasContent("kopra-data 5");
+    }
+
+    @Test
+    void freeBytesExcludeTheSizeOfAnExistingFile() throws IOException {
+        // Random bytes, so that a compressing file system allocates the whole size.
+        byte[] content = new byte[1 << 20];
+        new SplittableRandom(1).nextBytes(content);
+        Files.write(path.resolve("content"), content, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+
+        assertThat(LocalStore.createFreeBytesSupplier(directory).getAsLong())
+                .isBetween(1L, Files.getFileStore(path).getTotalSpace() - content.length);
     }
 
     @Test

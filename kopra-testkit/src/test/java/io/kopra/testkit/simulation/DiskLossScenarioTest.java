@@ -28,6 +28,7 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.util.ArrayList;
@@ -291,7 +292,8 @@ class DiskLossScenarioTest {
         ShardMap shardMap = script.cluster.getMembership().getLatestMap();
         long offset =
                 ClientPositions.computeShardOffset(shardMap, Shards.computeShard(GROUP_ID, shardMap.getShardsCount()));
-        assertThat(offset).isGreaterThanOrEqualTo(Positions.MIN_JUMP);
+        assertThat(offset - 1_000 * SimulatedClock.START_WALL_MILLIS)
+                .isBetween(20 * Positions.MIN_JUMP, 22 * Positions.MIN_JUMP);
         return offset + 2;
     }
 

@@ -158,6 +158,9 @@ class JumpScenarioTest {
 
         assertThat(response.hasError()).isFalse();
         assertThat(response.getPosition()).isEqualTo(position);
+        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
+                .extracting(Shard::getRecoveryCount)
+                .containsOnly(2);
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
-import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Schedules in which a full site answers heartbeats promptly, and votes late. */
 class SlowVoterScenarioTest {
-    private final ScriptedCluster script = startCluster();
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
     private final List<String> groupIds = ScriptedCluster.listGroupIds(50);
 
     @Test
@@ -50,19 +49,6 @@ class SlowVoterScenarioTest {
         assertThat(script.sentMessages)
                 .filteredOn(ScriptedCluster.SentMessage::isAccept)
                 .hasSize(2 * groupIds.size());
-    }
-
-    /** B and D are otherwise within 1 ms of the same round trip from A, and jitter would decide which is a witness. */
-    private static ScriptedCluster startCluster() {
-        ScriptedCluster script = new ScriptedCluster();
-        script.addRule(transmission -> {
-            if (transmission.getSender().getSite() == D) {
-                transmission.delayFrame(LEASE_NANOS / 200);
-            }
-        });
-        script.cluster.startNodes();
-        script.runFor(2 * LEASE_NANOS);
-        return script;
     }
 
     /** Takes one lease duration. */

@@ -17,7 +17,7 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 | `ResponseSink`, `BatchSession` | 32 MiB for a connection and 128 MiB for all, at the encoded size |
 | Small reads on workers; `ImmediateReads`; the jobs of `ReadBatcher` | B / 2 in permits of 256 KiB; 16 jobs of one client batch each; 64 reads for each group with large unwritten effects |
 | Large reads; large writes; bulk writes | 64 MiB of rows and one item for each permit. B / 64 MiB permits, and at least one, for reads, for procedures and deliveries, and for other writes; one for bulk writes |
-| Small evaluations | 256 KiB read and 256 KiB written for each call, and 8 MiB of entries for each job. 64 workers run, and up to 1,024 if jobs block |
+| Small evaluations | 256 KiB read and 256 KiB written for each call, and for each job 256 KiB of entries and one call more. 64 workers run, and up to 1,024 if jobs block |
 | Procedures in the node; in a child process | H / 4 allocated by all running calls; H / 2 in each child's own heap. A large result needs a permit |
 | `WorkerPool`, `Reactor`: jobs and events | One for each call, permit, load or frame in these tables |
 | `Pins`; `ConnectionPins` | 4,096, with B / 2 of effects; 16,384 ids |

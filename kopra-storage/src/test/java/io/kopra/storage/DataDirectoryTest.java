@@ -3,10 +3,12 @@ package io.kopra.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kopra.junit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,6 +65,20 @@ class DataDirectoryTest {
         }
         assertThat(DurableFiles.listNames(path.resolve("set-aside/wal"))).containsExactly("second");
         assertThat(path.resolve("set-aside/REASON")).hasContent("second reason");
+    }
+
+    /** A removed node sets its data aside if positions have jumped since its last map. */
+    @Test
+    @KnownBug(name = "removal_overwrites_earlier_set_aside", failure = "the files that are kept")
+    void removalThatSetsDataAsideKeepsTheEarlierData() throws IOException {
+        try (DataDirectory directory = DataDirectory.open(path)) {
+            Files.createFile(directory.createWalDirectory().resolve("only-copy"));
+            directory.setDataAside("given up by force-start");
+            directory.setDataAside("removed from the cluster");
+        }
+        try (Stream<Path> files = Files.walk(path)) {
+            assertThat(files).as("the files that are kept").anyMatch(file -> file.endsWith("only-copy"));
+        }
     }
 
     /** A link to itself makes {@code stat} fail with ELOOP. */

@@ -16,6 +16,7 @@ import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
+import io.kopra.junit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,29 @@ class UnfinishedRecoveryTest {
                     .hasMessageContainingAll("1 of 1 shards have lost a majority", "positions jump");
 
             command.acceptsDataLoss = true;
+
+            assertThat(command.createChange(admin, view).getDeclareLost().getMemberIdsList())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(name = "recover_repeat_refused_after_rejoin", failure = "answers and has its data")
+    void repeatedRecoveryIsAcceptedWhileALostNodeIsRebuilt() {
+        ShardMap.Builder shardMap = SHARD_MAP.toBuilder();
+        shardMap.getMembersBuilder(1).setState(MemberState.ACTIVE);
+        shardMap.getShardsBuilder(0).getJoinsBuilder(0).clearIsVacant();
+        View view = new View(
+                shardMap.build(),
+                Map.of(
+                        3, NodeStatus.newBuilder().setMemberId(3).build(),
+                        4, NodeStatus.newBuilder().setMemberId(4).build()));
+        NodeCommand.Recover command = new NodeCommand.Recover();
+        command.lostNames = Set.of("a1", "b1");
+        command.acceptsDataLoss = true;
+        try (AdminClient client =
+                new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
+            MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
 
             assertThat(command.createChange(admin, view).getDeclareLost().getMemberIdsList())
                     .isEmpty();

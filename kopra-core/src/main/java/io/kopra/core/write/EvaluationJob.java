@@ -93,13 +93,18 @@ final class EvaluationJob {
         results = new Result[inputs.size()];
     }
 
+    /** Any number of groups may run a job without a permit, so such a job ends once it is no longer small. */
+    private long getByteLimit() {
+        return hasStartedWithPermit ? maxBytes : Math.min(maxBytes, MeteredReader.SMALL_JOB_BYTES);
+    }
+
     EvaluationJob evaluateCalls(ThreadClock workerClock) {
         this.workerClock = workerClock;
         try (rows) {
             EvaluationContext context = start;
             long byteCount = 0;
             resultCount = 0;
-            for (int index = 0; index < results.length && byteCount < maxBytes && !isAbandoned; index++) {
+            for (int index = 0; index < results.length && byteCount < getByteLimit() && !isAbandoned; index++) {
                 Result result = evaluateCall(inputs.get(index), context);
                 Entry entry = result.entry();
                 if (entry != null) {

@@ -129,6 +129,20 @@ class MapEditorTest {
         assertThat(computeOffset(shardMap)).isLessThan(Positions.MAX_MIN_POSITION);
     }
 
+    @Test
+    @KnownBug(name = "restored_cluster_jump_takes_wrong_clock_branch", failure = "the offset after the rollback")
+    void jumpPassesALostJumpThatFollowedARestore() {
+        long initialOffset = Positions.chooseInitialOffset(WALL_MILLIS);
+        MapEditor editor = new MapEditor(
+                SHARD_MAP.toBuilder().setPositionOffset(initialOffset).build());
+        editor.raisePositionOffset(initialOffset + 10);
+        ShardMap restoredMap = editor.buildMap();
+
+        assertThat(computeOffset(applyJump(restoredMap, WALL_MILLIS + 13 * DAY_MILLIS, 0)))
+                .as("the offset after the rollback")
+                .isGreaterThan(computeOffset(applyJump(restoredMap, WALL_MILLIS + 60_000, 0)));
+    }
+
     private static long computeOffsetAfterJump(long wallMillis) {
         return computeOffset(applyJump(SHARD_MAP, wallMillis, 0));
     }

@@ -14,6 +14,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.PeerStatus;
+import io.kopra.junit.KnownBug;
 import io.kopra.storage.StallDetector;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Action;
@@ -161,6 +162,22 @@ class DiskScenarioTest {
         script.runFor(LEASE_NANOS);
         assertThat(script.getMachine(A).getStatus().getStoreStall()).isEmpty();
         script.auditCluster();
+    }
+
+    @Test
+    @KnownBug(name = "stuck_store_costs_majority", failure = "NO_MAJORITY")
+    void nodeWithAStuckStoreCountsTowardsAMajority() {
+        List.of(D, E).forEach(site -> script.getMachine(site).killProcess());
+        script.commitWrite(A);
+        script.getHardware(C).hungStore.addHold();
+        script.commitWrite(A);
+        script.runFor(StallDetector.TIMEOUT.toNanos() + 2 * LEASE_NANOS);
+
+        assertThat(script.submit(A, script.createWrite(GROUP_ID))
+                        .awaitResponse()
+                        .getError()
+                        .getCode())
+                .isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
     }
 
     @Test

@@ -27,6 +27,7 @@ import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -184,6 +185,38 @@ class PositionScenarioTest {
     @KnownBug(name = "recover_moves_position_backwards", failure = "the position after the recovery")
     void recoveryPassesARestoreFarAboveTheTimeThatNoSurvivorKnows() {
         assertRecoveryPassesRestore(true, 1_000);
+    }
+
+    @Test
+    @KnownBug(name = "recover_reuses_position_for_snapshot_reads", failure = "the position of the snapshot")
+    void snapshotOfAnAdoptedTailHasNoLostPosition() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable restart = stopLeaderWithTail();
+        List<Long> lostPositions =
+                IntStream.range(0, 5).mapToObj(_ -> script.commitWrite(B)).toList();
+        Runnable healMessages =
+                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        restart.run();
+        script.runFor(2 * LEASE_NANOS);
+        script.cluster.removeObserver(script.testbed.checker());
+        List.of(B, C, D, E)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        healMessages.run();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(2, 3, 4, 5));
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+        script.runFor(2 * LEASE_NANOS);
+
+        Request read = script.createRequest(GROUP_ID)
+                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
+                .build();
+        Response snapshot =
+                script.awaitSuccesses(List.of(script.submit(A, read))).getFirst();
+
+        assertThat(snapshot.getPosition()).as("the position of the snapshot").isNotIn(lostPositions);
     }
 
     private void assertRecoveryPassesRestore(boolean areWitnessesCutOff, long jumpsAboveTheTime) {

@@ -14,6 +14,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.Call;
 import io.kopra.core.wire.Accept;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -90,6 +91,50 @@ class WriteMemoryScenarioTest {
         script.awaitSuccesses(submitProcedureCalls(List.of(GROUP_ID), 500_000));
 
         assertThat(listProposedGroups()).containsExactly("busy", GROUP_ID);
+    }
+
+    @Test
+    void jobWithoutAPermitEndsOnceItsProceduresHaveWrittenMuch() {
+        script.createGroups(List.of("busy"));
+        Action slowAction = script.testbed.registry().createAction(null, List.of(), List.of(), 0, LEASE_NANOS / 2);
+        script.getMachine(A)
+                .submitCall(
+                        Call.newBuilder()
+                                .setRequest(script.createWrite("busy", slowAction))
+                                .setExpansionBytes(MeteredReader.SMALL_JOB_BYTES)
+                                .build(),
+                        _ -> {});
+        script.dropMessages(ScriptedCluster.SentMessage::isAccept);
+        long initialPosition = script.describeReplica(GROUP_ID, A).getLastPosition();
+
+        submitProcedureCalls(Collections.nCopies(20, GROUP_ID), 250_000);
+        script.runFor(LEASE_NANOS / 3);
+
+        // The budget for tails is 1 MiB, and the job that passes it may have two calls.
+        assertThat(script.describeReplica(GROUP_ID, A).getLastPosition() - initialPosition)
+                .as("the entries of a job without a permit")
+                .isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    @KnownBug(name = "slow_procedure_writes_are_serialized", failure = "the duration of the other group's call")
+    void slowProceduresThatWriteMuchDoNotDelayAnotherGroup() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(8);
+        script.createGroups(groupIds);
+        List<Mutation> puts =
+                List.of(Mutations.createPut(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[300_000])));
+        groupIds.forEach(groupId -> script.execute(
+                A,
+                script.createWrite(
+                        groupId, script.testbed.registry().createAction(null, puts, List.of(), 0, LEASE_NANOS / 4))));
+        script.runFor(LEASE_NANOS / 3);
+        long startNanos = script.getNowNanos();
+
+        script.awaitSuccesses(submitProcedureCalls(List.of(GROUP_ID), 300_000));
+
+        assertThat(script.getNowNanos() - startNanos)
+                .as("the duration of the other group's call")
+                .isLessThan(LEASE_NANOS);
     }
 
     /** Submits a small call to each group, which runs for 20 ms and puts one value. */

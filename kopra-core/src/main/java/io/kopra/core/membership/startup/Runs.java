@@ -126,11 +126,12 @@ public final class Runs {
 
     /**
      * Returns whether the member is removed, and another has a whole copy of each of its shards. After the recovery of a lost
-     * majority, or at an address that is still a member's, an operator may need this disk.
+     * majority, after a force-start that skipped it, or at an address that is still a member's, an operator may need this disk.
      */
     static boolean isDataRedundant(NodeRecord own, ShardMap previous, ShardMap next) {
         Member member = ShardRecords.findMemberById(previous, own.getMemberId());
         return member != null
+                && !member.getIsAbandoned()
                 && ShardRecords.findMember(
                                 next,
                                 other -> other.getMemberId() == member.getMemberId()

@@ -9,6 +9,7 @@ import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.Run;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -94,5 +95,20 @@ class RunsTest {
 
         assertThat(Runs.findLossInMap(OWN_RECORD, joining.build(), voting, Map.of(0, copiedJoinEpoch)) != null)
                 .isEqualTo(isLoss);
+    }
+
+    @Test
+    void dataOfAnAbandonedMemberIsNeverRedundant() {
+        ShardMap previous = ShardMap.newBuilder()
+                .addMembers(
+                        Member.newBuilder().setMemberId(1).setAddress("a1:1").setIsAbandoned(true))
+                .addShards(Shard.newBuilder().addMemberIds(1))
+                .build();
+        ShardMap next = ShardMap.newBuilder()
+                .addMembers(Member.newBuilder().setMemberId(2).setAddress("a2:1"))
+                .addShards(Shard.newBuilder().addMemberIds(2))
+                .build();
+
+        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, next)).isFalse();
     }
 }

@@ -15,7 +15,7 @@ its timeout by that size at 1 MB/s, the rate that it assumes for calls, and neve
 
 **Other places.** Pinned pages of downloads and mail lists use the same forward, and the notice counts the responses that are queued before them. A read that is not repeated creates no second pin.
 
-**Limits.** Below 1 MB/s, or if the call was forwarded twice, a large response can still be too late.
+**Limits.** Below 1 MB/s, a large response can still be too late. The fix missed [a call that is forwarded twice](twice_forwarded_large_read_never_completes.md).
 
 **Cost.** One small message for each response of 256 KiB or more. An earlier build takes the notice for the answer to an unknown probe, and ignores it.
 

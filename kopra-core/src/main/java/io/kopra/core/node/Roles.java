@@ -336,7 +336,7 @@ final class Roles {
                 runtime.getNowNanos() + (timeoutMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis) * 1_000_000;
         calls.admitCall(
                 call,
-                new PendingCall.Origin(localVoter.getSite(), 0, deadlineNanos, call.getClockEvidence()),
+                new PendingCall.Origin(localVoter.getSite(), 0, deadlineNanos, call.getClockEvidence(), null),
                 onResponse);
     }
 

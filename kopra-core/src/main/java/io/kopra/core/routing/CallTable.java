@@ -106,7 +106,7 @@ public final class CallTable {
             VoterSet voters = topology.findVotersIfVoting(call.getShard());
             if (voters != null && needsMajority(call) && !voters.hasLiveMajority()) {
                 failWithoutMajority(call, voters);
-            } else if (nowNanos >= call.getOrigin().deadlineNanos()) {
+            } else if (nowNanos >= call.getDeadlineNanos()) {
                 call.sendError(
                         ErrorCode.UNAVAILABLE,
                         "The request timed out at node " + runtime.settings().nodeName()

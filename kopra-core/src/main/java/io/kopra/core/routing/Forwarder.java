@@ -161,12 +161,13 @@ public final class Forwarder {
 
     public void handleCall(int memberId, ForwardedCall forwarded, CallTable calls) {
         long deadlineNanos = runtime.getNowNanos() + forwarded.getTimeoutMillis() * 1_000_000L;
+        long forwardId = forwarded.getForwardId();
         PendingCall.Origin origin = new PendingCall.Origin(
                 forwarded.getOriginSite(),
                 forwarded.getDeclinedSites(),
                 deadlineNanos,
-                clocks.getForwardedEvidence(memberId, forwarded.getClockEvidence()));
-        long forwardId = forwarded.getForwardId();
+                clocks.getForwardedEvidence(memberId, forwarded.getClockEvidence()),
+                new PendingCall.Sender(memberId, forwardId));
         if (!forwarded.hasCall()) {
             sendResponse(memberId, ForwardedResponse.newBuilder().setForwardId(forwardId));
             return;
@@ -231,15 +232,30 @@ public final class Forwarder {
         sendMessage(memberId, message);
     }
 
-    /** Allows for the transfer of {@code pendingBytes}, but not beyond the call's own deadline. */
+    /**
+     * Allows for the transfer of {@code pendingBytes}, but not beyond the client's deadline. Only the first node knows
+     * that, so a node that has passed on another's call relays the notice.
+     */
     private void extendDeadline(long forwardId, long pendingBytes) {
-        forwards.computeIfPresent(forwardId, (_, forward) -> {
-            long deadlineNanos = Math.min(
-                    forward.deadlineNanos() + pendingBytes * NANOS_PER_BYTE,
-                    forward.call().getOrigin().deadlineNanos()
-                            + runtime.intervals().getRetryNanos());
-            return new Forward(forward.call(), forward.memberId(), deadlineNanos, forward.hasFallback());
-        });
+        Forward forward = forwards.get(forwardId);
+        if (forward == null || forward.call().isDone()) {
+            return;
+        }
+        PendingCall call = forward.call();
+        long transferNanos = pendingBytes * NANOS_PER_BYTE;
+        PendingCall.Sender sender = call.getOrigin().sender();
+        if (sender != null) {
+            call.extendDeadline(transferNanos);
+            sendResponse(
+                    sender.memberId(),
+                    ForwardedResponse.newBuilder()
+                            .setForwardId(sender.forwardId())
+                            .setPendingBytes(pendingBytes));
+        }
+        long deadlineNanos = Math.min(
+                forward.deadlineNanos() + transferNanos,
+                call.getDeadlineNanos() + runtime.intervals().getRetryNanos());
+        forwards.put(forwardId, new Forward(call, forward.memberId(), deadlineNanos, forward.hasFallback()));
     }
 
     public void handleResponse(ForwardedResponse response) {

@@ -8,6 +8,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.runtime.IndexedSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request that has been admitted and not yet answered. The first response wins; later ones are ignored. */
 public final class PendingCall extends IndexedSet.Element {
@@ -29,6 +30,7 @@ public final class PendingCall extends IndexedSet.Element {
     private boolean isDone;
     private boolean isExecuting;
     private int retryCount;
+    private long transferNanos;
 
     /**
      * Where a call comes from.
@@ -36,8 +38,17 @@ public final class PendingCall extends IndexedSet.Element {
      * @param site the site of the node that received it from the client
      * @param declinedSites the sites that have passed it on
      * @param clockEvidence in this node's lease time, unlike that of a forwarded {@link Call}
+     * @param sender null if the call starts at this node
      */
-    public record Origin(int site, int declinedSites, long deadlineNanos, ClockEvidence clockEvidence) {}
+    public record Origin(
+            int site,
+            int declinedSites,
+            long deadlineNanos,
+            ClockEvidence clockEvidence,
+            @Nullable Sender sender) {}
+
+    /** The node that has forwarded a call here, and its id for that forward. */
+    public record Sender(int memberId, long forwardId) {}
 
     PendingCall(CallTable table, Call call, int shard, Origin origin, Consumer<Response> onResponse) {
         this.table = table;
@@ -68,6 +79,15 @@ public final class PendingCall extends IndexedSet.Element {
 
     public Origin getOrigin() {
         return origin;
+    }
+
+    /** Returns the origin's deadline, plus the time that was allowed for the transfer of a large response. */
+    long getDeadlineNanos() {
+        return origin.deadlineNanos() + transferNanos;
+    }
+
+    void extendDeadline(long durationNanos) {
+        transferNanos += durationNanos;
     }
 
     public boolean isWrite() {

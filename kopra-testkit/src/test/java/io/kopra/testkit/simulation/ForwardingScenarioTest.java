@@ -13,7 +13,6 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -72,7 +71,6 @@ class ForwardingScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "twice_forwarded_large_read_never_completes", failure = "the error of the twice-forwarded read")
     void twiceForwardedReadWaitsForALargeResponseOnASlowLink() {
         Machine added = script.cluster.addMachine(D);
         assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(added.createMember())))

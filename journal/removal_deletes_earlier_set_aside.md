@@ -8,7 +8,7 @@
 
 **Fix.** `set-aside/` stays, and the log line says so.
 
-**Other places.** Setting data aside replaces the earlier `set-aside/`, as documented. That stays: with no bound, the copies would fill the disk that the rebuild needs.
+**Other places.** Setting data aside replaced the earlier `set-aside/`. This fix left that, to bound the disk use, which was [a mistake](removal_overwrites_earlier_set_aside.md).
 
 **Cost.** The operator must delete `set-aside/` on a removed node, as on any other.
 

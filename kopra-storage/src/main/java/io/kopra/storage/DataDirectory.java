@@ -176,8 +176,8 @@ public final class DataDirectory implements Closeable {
     }
 
     /**
-     * Durably moves the WAL and the store to the subdirectory {@code set-aside}, in place of any data that was set aside
-     * earlier. No {@link DiskStorage} may be open; the next one starts empty.
+     * Durably moves the WAL and the store to the first unused subdirectory of {@code set-aside}, {@code set-aside-2} and so
+     * on. No {@link DiskStorage} may be open; the next one starts empty.
      *
      * @throws IOException without any change, if the data in the directory is no longer the data that was in use
      */
@@ -219,10 +219,20 @@ public final class DataDirectory implements Closeable {
     private void finishSettingAside() throws IOException {
         Path dataPath = getOpenPath().resolve(DATA_DIRECTORY);
         if (hasFile(dataPath.resolve(REASON_FILE))) {
-            DurableFiles.deleteTree(getOpenPath().resolve(SET_ASIDE_DIRECTORY));
-            Files.move(dataPath, getOpenPath().resolve(SET_ASIDE_DIRECTORY), StandardCopyOption.ATOMIC_MOVE);
+            Path setAsidePath = getOpenPath().resolve(chooseSetAsideName());
+            Files.move(dataPath, setAsidePath, StandardCopyOption.ATOMIC_MOVE);
         }
         DurableFiles.syncDirectory(getOpenPath());
+    }
+
+    /** Only an operator deletes data that was set aside, because it may be the only copy of a commit. */
+    private String chooseSetAsideName() throws IOException {
+        List<String> usedNames = DurableFiles.listNames(getOpenPath());
+        String name = SET_ASIDE_DIRECTORY;
+        for (int number = 2; usedNames.contains(name); number++) {
+            name = SET_ASIDE_DIRECTORY + "-" + number;
+        }
+        return name;
     }
 
     Path createWalDirectory() throws IOException {

@@ -3,7 +3,6 @@ package io.kopra.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kopra.junit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,21 +54,22 @@ class DataDirectoryTest {
     }
 
     @Test
-    void keepsOnlyTheLatestDataThatWasSetAside() throws IOException {
+    void keepsAllDataThatWasSetAside() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {
-            for (String name : new String[] {"first", "second"}) {
+            for (String name : new String[] {"first", "second", "third"}) {
                 Files.createFile(directory.createWalDirectory().resolve(name));
                 directory.setDataAside(name + " reason");
             }
             assertThat(directory.createWalDirectory()).isEmptyDirectory();
         }
-        assertThat(DurableFiles.listNames(path.resolve("set-aside/wal"))).containsExactly("second");
-        assertThat(path.resolve("set-aside/REASON")).hasContent("second reason");
+        assertThat(DurableFiles.listNames(path.resolve("set-aside/wal"))).containsExactly("first");
+        assertThat(DurableFiles.listNames(path.resolve("set-aside-2/wal"))).containsExactly("second");
+        assertThat(DurableFiles.listNames(path.resolve("set-aside-3/wal"))).containsExactly("third");
+        assertThat(path.resolve("set-aside-2/REASON")).hasContent("second reason");
     }
 
     /** A removed node sets its data aside if positions have jumped since its last map. */
     @Test
-    @KnownBug(name = "removal_overwrites_earlier_set_aside", failure = "the files that are kept")
     void removalThatSetsDataAsideKeepsTheEarlierData() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {
             Files.createFile(directory.createWalDirectory().resolve("only-copy"));
@@ -119,6 +119,7 @@ class DataDirectoryTest {
         try (DataDirectory directory = DataDirectory.open(path)) {
             assertThat(directory.createWalDirectory()).isEmptyDirectory();
         }
-        assertThat(path.resolve("set-aside/wal/outdated")).exists();
+        assertThat(path.resolve("set-aside/REASON")).hasContent("earlier reason");
+        assertThat(path.resolve("set-aside-2/wal/outdated")).exists();
     }
 }

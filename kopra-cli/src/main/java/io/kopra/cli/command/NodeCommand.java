@@ -332,8 +332,13 @@ public final class NodeCommand {
         /** A member that is neither reachable nor lost may hold a newer map or later commits than any that answers. */
         private Set<Integer> findLostIds(View view) {
             Set<Integer> lostIds = new TreeSet<>();
+            boolean isRepeat = lostNames.stream().anyMatch(name -> isJoiningRecovery(view.shardMap(), name));
             for (String name : lostNames) {
                 Member member = ShardRecords.findMemberByName(view.shardMap(), name);
+                if (member != null && isRepeat && view.hasData(member)) {
+                    // The node has rejoined since the first command, and may have finished its copy before the others.
+                    continue;
+                }
                 if (member == null || view.hasData(member)) {
                     throw new CommandException(
                             "INVALID_REQUEST",
@@ -354,6 +359,15 @@ public final class NodeCommand {
                 }
             }
             return lostIds;
+        }
+
+        private static boolean isJoiningRecovery(ShardMap shardMap, String nodeName) {
+            Member member = ShardRecords.findMemberByName(shardMap, nodeName);
+            return member != null
+                    && shardMap.getShardsList().stream()
+                            .anyMatch(shard -> shard.getIsRecovering()
+                                    && shard.getMemberIds(member.getSite()) == member.getMemberId()
+                                    && ShardRecords.getVoterId(shard, member.getSite()) != member.getMemberId());
         }
 
         private static String describeRisk(ShardMap shardMap, Set<Integer> shards, Set<Integer> lostIds) {

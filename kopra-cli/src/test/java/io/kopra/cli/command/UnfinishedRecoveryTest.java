@@ -16,12 +16,13 @@ import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
-import io.kopra.junit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** a1 and b1 have been declared lost and have not rejoined. c1 is the survivor. */
 class UnfinishedRecoveryTest {
@@ -66,12 +67,15 @@ class UnfinishedRecoveryTest {
         }
     }
 
-    @Test
-    @KnownBug(name = "recover_repeat_refused_after_rejoin", failure = "answers and has its data")
-    void repeatedRecoveryIsAcceptedWhileALostNodeIsRebuilt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedRecoveryIsAcceptedWhileALostNodeIsRebuilt(boolean hasOtherNodeFinished) {
         ShardMap.Builder shardMap = SHARD_MAP.toBuilder();
         shardMap.getMembersBuilder(1).setState(MemberState.ACTIVE);
         shardMap.getShardsBuilder(0).getJoinsBuilder(0).clearIsVacant();
+        if (hasOtherNodeFinished) {
+            shardMap.getShardsBuilder(0).removeJoins(0).setJoiningSites(0b010);
+        }
         View view = new View(
                 shardMap.build(),
                 Map.of(
@@ -86,6 +90,10 @@ class UnfinishedRecoveryTest {
 
             assertThat(command.createChange(admin, view).getDeclareLost().getMemberIdsList())
                     .isEmpty();
+
+            command.lostNames = Set.of("c1");
+            assertThatThrownBy(() -> command.createChange(admin, view))
+                    .hasMessageContaining("c1 answers and has its data");
         }
     }
 
@@ -97,6 +105,7 @@ class UnfinishedRecoveryTest {
         return Member.newBuilder()
                 .setMemberId(memberId)
                 .setNodeName(nodeName)
+                .setSite(nodeName.charAt(0) - 'a')
                 .setState(state)
                 .build();
     }

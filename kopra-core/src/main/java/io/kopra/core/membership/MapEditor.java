@@ -185,11 +185,11 @@ final class MapEditor {
                         .build());
     }
 
-    /** Returns the Unix time of the shard's last jump, or else of the cluster's creation. */
+    /** Returns the Unix time of the shard's last jump, or else of the cluster's creation. A restore changes neither. */
     private long getOffsetSeconds(Shard shard) {
         long seconds = shard.getJumpSeconds() > 0
                 ? shard.getJumpSeconds()
-                : TimeUnit.MICROSECONDS.toSeconds(original.getPositionOffset());
+                : TimeUnit.MICROSECONDS.toSeconds(ClientPositions.computeBaseOffset(original, shard));
         return seconds < MIN_VALID_SECONDS ? DEFAULT_START_SECONDS : seconds;
     }
 

@@ -130,7 +130,6 @@ class MapEditorTest {
     }
 
     @Test
-    @KnownBug(name = "restored_cluster_jump_takes_wrong_clock_branch", failure = "the offset after the rollback")
     void jumpPassesALostJumpThatFollowedARestore() {
         long initialOffset = Positions.chooseInitialOffset(WALL_MILLIS);
         MapEditor editor = new MapEditor(

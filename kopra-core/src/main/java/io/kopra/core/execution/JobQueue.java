@@ -14,29 +14,41 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Admits one class of worker jobs. A job needs a permit, which reserves a worker and the most memory that a job of the
  * class may use. Groups with waiting calls are served round-robin, and a call that has timed out loses its position.
+ * In a <i>divisible</i> queue, a job takes only the units of a permit that its bytes need.
  */
 public final class JobQueue {
     static final int MAX_WAITING_CALLS_PER_GROUP = 4_096;
     private static final int MAX_WAITING_CALLS = 4 * MAX_WAITING_CALLS_PER_GROUP;
 
-    private record Waiter(PendingCall call, Permit permit, Runnable onGranted) {}
+    /** A job of 16 MiB or more takes a whole permit of a divisible queue. */
+    private static final int UNITS_PER_DIVISIBLE_PERMIT = 64;
+
+    private static final int UNIT_BYTES = 256 << 10;
+
+    private record Waiter(PendingCall call, Permit permit, int unitCount, Runnable onGranted) {}
 
     private final String jobClassName;
     private final int permitCount;
-    private final Semaphore freePermits;
+    private final int unitsPerPermit;
+    private final Semaphore freeUnits;
     private final LinkedHashMap<String, ArrayDeque<Waiter>> waitersByGroup = new LinkedHashMap<>();
     private final AtomicInteger waiterCount = new AtomicInteger();
     private boolean isGranting;
 
     public JobQueue(String jobClassName, int permitCount) {
-        this.jobClassName = jobClassName;
-        this.permitCount = permitCount;
-        freePermits = new Semaphore(permitCount);
+        this(jobClassName, permitCount, 1);
     }
 
-    /** Returns a queue for another class of jobs, with as many permits of its own. */
-    JobQueue createSibling(String siblingClassName) {
-        return new JobQueue(siblingClassName, permitCount);
+    private JobQueue(String jobClassName, int permitCount, int unitsPerPermit) {
+        this.jobClassName = jobClassName;
+        this.permitCount = permitCount;
+        this.unitsPerPermit = unitsPerPermit;
+        freeUnits = new Semaphore(permitCount * unitsPerPermit);
+    }
+
+    /** Returns a divisible queue for another class of jobs, with as many permits of its own. */
+    JobQueue createDivisibleSibling(String siblingClassName) {
+        return new JobQueue(siblingClassName, permitCount, UNITS_PER_DIVISIBLE_PERMIT);
     }
 
     /** Returns a queue for jobs that may each use {@link Limits#MAX_READ_MEMORY_BYTES} and a whole processor. */
@@ -60,6 +72,12 @@ public final class JobQueue {
             waiterCount.addAndGet(waiters.size() - previousSize);
             return waiters.isEmpty();
         });
+        // The next waiter may need fewer units than the one that was removed.
+        grantPermits();
+    }
+
+    private int countUnits(long byteCount) {
+        return Math.clamp(Math.ceilDiv(byteCount, UNIT_BYTES), 1, unitsPerPermit);
     }
 
     private void grantPermits() {
@@ -68,7 +86,9 @@ public final class JobQueue {
             return;
         }
         isGranting = true;
-        while (!waitersByGroup.isEmpty() && freePermits.tryAcquire()) {
+        while (!waitersByGroup.isEmpty()
+                && freeUnits.tryAcquire(
+                        waitersByGroup.firstEntry().getValue().element().unitCount())) {
             Map.Entry<String, ArrayDeque<Waiter>> group = waitersByGroup.pollFirstEntry();
             Waiter waiter = group.getValue().remove();
             waiterCount.decrementAndGet();
@@ -76,9 +96,9 @@ public final class JobQueue {
                 waitersByGroup.put(group.getKey(), group.getValue());
             }
             if (waiter.call().isDone()) {
-                freePermits.release();
+                freeUnits.release(waiter.unitCount());
             } else {
-                waiter.permit().setHeld(true);
+                waiter.permit().setUnitCount(waiter.unitCount());
                 waiter.onGranted().run();
             }
         }
@@ -87,24 +107,46 @@ public final class JobQueue {
 
     /** The permit of one job. Only the event loop waits for it and releases it. */
     public final class Permit {
-        private boolean isHeld;
+        private int heldUnitCount;
         private boolean isClosed;
 
         public synchronized boolean isHeld() {
-            return isHeld;
+            return heldUnitCount > 0;
         }
 
-        /** Returns whether the permit is held now. It never overtakes a waiter. A worker may call this. */
-        public synchronized boolean tryAcquire() {
-            isHeld = isHeld || (!isClosed && waiterCount.get() == 0 && freePermits.tryAcquire());
-            return isHeld;
+        public synchronized boolean isWhole() {
+            return heldUnitCount == unitsPerPermit;
+        }
+
+        public boolean tryAcquire() {
+            return tryAcquire(Long.MAX_VALUE);
         }
 
         /**
-         * Runs {@code onGranted} once the permit is held, unless {@code call} has been answered by then. Refuses {@code
-         * call} if the queue is full. Called after {@link #tryAcquire} has failed on the event loop.
+         * Returns whether the permit covers {@code byteCount} now. Only one that is already held in part overtakes a waiter. A worker
+         * may call this.
          */
+        public synchronized boolean tryAcquire(long byteCount) {
+            int missingUnitCount = countUnits(byteCount) - heldUnitCount;
+            if (missingUnitCount <= 0) {
+                return true;
+            }
+            if (isClosed || (!isHeld() && waiterCount.get() > 0) || !freeUnits.tryAcquire(missingUnitCount)) {
+                return false;
+            }
+            heldUnitCount += missingUnitCount;
+            return true;
+        }
+
         public void awaitGrant(PendingCall call, Runnable onGranted) {
+            awaitGrant(call, Long.MAX_VALUE, onGranted);
+        }
+
+        /**
+         * Runs {@code onGranted} once the permit covers {@code byteCount}, unless {@code call} has been answered by then. Refuses
+         * {@code call} if the queue is full. Called on the event loop after {@link #tryAcquire} has failed, with no unit held.
+         */
+        public void awaitGrant(PendingCall call, long byteCount, Runnable onGranted) {
             String groupId = call.getRequest().getGroupId();
             ArrayDeque<Waiter> waiters = waitersByGroup.get(groupId);
             if (waiterCount.get() >= MAX_WAITING_CALLS
@@ -114,15 +156,18 @@ public final class JobQueue {
                         "%d %s already wait for a worker".formatted(waiterCount.get(), jobClassName));
                 return;
             }
-            waitersByGroup.computeIfAbsent(groupId, _ -> new ArrayDeque<>(2)).add(new Waiter(call, this, onGranted));
+            waitersByGroup
+                    .computeIfAbsent(groupId, _ -> new ArrayDeque<>(2))
+                    .add(new Waiter(call, this, countUnits(byteCount), onGranted));
             waiterCount.incrementAndGet();
             call.enterStage(CallStage.AWAITING_WORKER);
         }
 
         /** Does nothing unless the permit is held. */
         public void release() {
-            if (setHeld(false)) {
-                freePermits.release();
+            int unitCount = setUnitCount(0);
+            if (unitCount > 0) {
+                freeUnits.release(unitCount);
                 grantPermits();
             }
         }
@@ -136,10 +181,10 @@ public final class JobQueue {
         }
 
         /** Returns the previous value. */
-        private synchronized boolean setHeld(boolean isHeld) {
-            boolean wasHeld = this.isHeld;
-            this.isHeld = isHeld;
-            return wasHeld;
+        private synchronized int setUnitCount(int unitCount) {
+            int previousUnitCount = heldUnitCount;
+            heldUnitCount = unitCount;
+            return previousUnitCount;
         }
     }
 }

@@ -44,7 +44,7 @@ public final class LargeWrites {
 
     public LargeWrites(JobQueue largeWrites, Timers timers, EventCounts events, Clock clock) {
         this.largeWrites = largeWrites;
-        largeProcedures = largeWrites.createSibling("large procedure calls and deliveries");
+        largeProcedures = largeWrites.createDivisibleSibling("large procedure calls and deliveries");
         this.timers = timers;
         this.events = events;
         this.clock = clock;
@@ -60,10 +60,17 @@ public final class LargeWrites {
             return bulkWrites.createPermit();
         }
         smallWriteCount += call.getSerializedSize() <= MeteredReader.SMALL_JOB_BYTES ? 1 : 0;
+        return usesProcedurePermit(call) ? largeProcedures.createPermit() : largeWrites.createPermit();
+    }
+
+    /** Returns the permit for the procedures of a job that starts with {@code firstCall}, for which it has {@code permit}. */
+    public JobQueue.Permit getProcedurePermit(Call firstCall, JobQueue.Permit permit) {
+        return usesProcedurePermit(firstCall) ? permit : largeProcedures.createPermit();
+    }
+
+    public static boolean usesProcedurePermit(Call call) {
         CommitRequest commit = call.getRequest().getCommit();
-        return commit.hasProcedureCall() || commit.hasResolveDeadLetter() || call.hasDelivery()
-                ? largeProcedures.createPermit()
-                : largeWrites.createPermit();
+        return (commit.hasProcedureCall() || commit.hasResolveDeadLetter() || call.hasDelivery()) && !isBulkWrite(call);
     }
 
     /** Called once per tick. */

@@ -28,7 +28,8 @@ public final class MeteredReader implements RowReader {
     /** Includes the stored rows of the scan in progress. */
     private long allocatedBytes;
 
-    private boolean isPermitRefused;
+    /** The first size for which the permit was refused, or 0. */
+    private long refusedBytes;
 
     public MeteredReader(RowView rows, JobQueue.Permit largeJobPermit) {
         this.rows = rows;
@@ -64,6 +65,11 @@ public final class MeteredReader implements RowReader {
         }
     }
 
+    /** Returns the size that caused the {@link LargeJobException}. */
+    public long getRefusedBytes() {
+        return refusedBytes;
+    }
+
     private void checkReturnedBytes() {
         if (!tryReserveBytes(returnedBytes)) {
             throw new LargeJobException();
@@ -73,8 +79,10 @@ public final class MeteredReader implements RowReader {
 
     /** A refusal is final, because it may have cut a page short. */
     private boolean tryReserveBytes(long byteCount) {
-        isPermitRefused = isPermitRefused || (byteCount > SMALL_JOB_BYTES && !largeJobPermit.tryAcquire());
-        return !isPermitRefused;
+        if (refusedBytes == 0 && byteCount > SMALL_JOB_BYTES && !largeJobPermit.tryAcquire(byteCount)) {
+            refusedBytes = byteCount;
+        }
+        return refusedBytes == 0;
     }
 
     private static long countBytes(ByteString key, ByteString value) {

@@ -8,6 +8,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.environment.ThreadClock;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeJobException;
+import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Entry;
@@ -52,6 +53,10 @@ final class EvaluationJob {
     private final EvaluationContext start;
     private final long maxBytes;
     private final JobQueue.Permit largeJobPermit;
+
+    /** Is {@link #largeJobPermit} if the job starts with a procedure or a delivery. */
+    private final JobQueue.Permit procedurePermit;
+
     private final boolean hasStartedWithPermit;
     private final Result[] results;
 
@@ -66,7 +71,7 @@ final class EvaluationJob {
     private volatile boolean isEndingEarly;
 
     private volatile @Nullable CallControl runningCall;
-    private @Nullable PendingCall largeCall;
+    private WriteQueue.@Nullable LargeCall largeCall;
 
     // Used by the event loop only.
     boolean isFinished;
@@ -81,7 +86,8 @@ final class EvaluationJob {
             RowOverlay overlay,
             EvaluationContext start,
             long maxBytes,
-            JobQueue.Permit largeJobPermit) {
+            JobQueue.Permit largeJobPermit,
+            JobQueue.Permit procedurePermit) {
         this.evaluator = evaluator;
         this.inputs = inputs;
         this.rows = rows;
@@ -89,6 +95,7 @@ final class EvaluationJob {
         this.start = start;
         this.maxBytes = maxBytes;
         this.largeJobPermit = largeJobPermit;
+        this.procedurePermit = procedurePermit;
         hasStartedWithPermit = largeJobPermit.isHeld();
         results = new Result[inputs.size()];
     }
@@ -105,6 +112,12 @@ final class EvaluationJob {
             long byteCount = 0;
             resultCount = 0;
             for (int index = 0; index < results.length && byteCount < getByteLimit() && !isAbandoned; index++) {
+                // A procedure may block, so it does not run while the job holds the permit of other writes.
+                if (index > 0
+                        && largeJobPermit.isHeld()
+                        && !selectPermit(inputs.get(index)).equals(largeJobPermit)) {
+                    break;
+                }
                 Result result = evaluateCall(inputs.get(index), context);
                 Entry entry = result.entry();
                 if (entry != null) {
@@ -122,7 +135,7 @@ final class EvaluationJob {
                 }
             }
         } catch (LargeJobException _) {
-            largeCall = inputs.get(resultCount).call();
+            // attemptCall has set largeCall.
         }
         runningCall = null;
         return this;
@@ -136,8 +149,12 @@ final class EvaluationJob {
         }
     }
 
+    private JobQueue.Permit selectPermit(Input input) {
+        return LargeWrites.usesProcedurePermit(input.call().getCall()) ? procedurePermit : largeJobPermit;
+    }
+
     private Result attemptCall(Input input, EvaluationContext logEnd, boolean isSuspected) {
-        MeteredReader meteredRows = new MeteredReader(rows, largeJobPermit);
+        MeteredReader meteredRows = new MeteredReader(rows, selectPermit(input));
         CallControl control = new CallControl(isSuspected, rows::close, meteredRows::reserveWriteBytes);
         runningCall = control;
         if (isAbandoned) {
@@ -145,9 +162,17 @@ final class EvaluationJob {
         }
         EvaluationContext context = logEnd.withAction(meteredRows, control);
         Call call = input.extendedCall();
-        Evaluation evaluation = input.refusal() == null
-                ? evaluator.evaluateCall(call, context)
-                : evaluator.refuseCall(call, context, input.refusal());
+        Evaluation evaluation;
+        try {
+            evaluation = input.refusal() == null
+                    ? evaluator.evaluateCall(call, context)
+                    : evaluator.refuseCall(call, context, input.refusal());
+        } catch (LargeJobException exception) {
+            // A call that has outgrown a part of a permit waits for a whole one, which bounds its restarts.
+            largeCall = new WriteQueue.LargeCall(
+                    input.call(), hasStartedWithPermit ? Long.MAX_VALUE : meteredRows.getRefusedBytes());
+            throw exception;
+        }
         return switch (evaluation) {
             case Evaluation.Append(Response response, ByteString effects, GroupState state) ->
                 new Result(
@@ -167,8 +192,7 @@ final class EvaluationJob {
     }
 
     /** Returns the call that ended the finished job because it needs a permit for large jobs, or null. */
-    @Nullable
-    PendingCall getLargeCall() {
+    WriteQueue.@Nullable LargeCall getLargeCall() {
         return largeCall;
     }
 
@@ -199,6 +223,7 @@ final class EvaluationJob {
 
     void releasePermit() {
         largeJobPermit.close();
+        procedurePermit.close();
     }
 
     /** Returns the results so far, which are those of a prefix of the inputs. */

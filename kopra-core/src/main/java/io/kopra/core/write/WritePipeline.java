@@ -198,7 +198,9 @@ public final class WritePipeline {
         int entryBytes = job.measureUnreservedEntry();
         boolean isLarge = entryBytes >= HeapTails.LARGE_TAIL_BYTES;
         if (entryBytes > 0 && replicas.getTails().isFull(isLarge)) {
-            queue.largeCall = isLarge ? job.getInputs().getFirst().call() : null;
+            queue.largeCall = isLarge
+                    ? new WriteQueue.LargeCall(job.getInputs().getFirst().call(), entryBytes)
+                    : null;
             queue.overlay = null;
             proposeResults(replica, queue, job, List.of());
         } else {
@@ -227,16 +229,15 @@ public final class WritePipeline {
                 || replicas.getTails().isFull(isLargeWrite(replica, firstCall) || queue.needsLargePermit(firstCall))) {
             return;
         }
-        JobQueue.Permit permit = queue.grantedPermit == null
-                ? largeWrites.createPermit(queue.waitingCalls.element().getCall())
-                : queue.grantedPermit;
-        if (queue.needsLargePermit(queue.waitingCalls.element()) && !permit.tryAcquire()) {
+        JobQueue.Permit permit =
+                queue.grantedPermit == null ? largeWrites.createPermit(firstCall.getCall()) : queue.grantedPermit;
+        if (queue.needsLargePermit(firstCall) && !permit.tryAcquire(queue.computePermitBytes(firstCall))) {
             awaitPermit(replica, queue, permit);
             return;
         }
         proposeJumpIfNeeded(replica, voters);
         List<EvaluationJob.Input> inputs = new ArrayList<>(Math.min(queue.waitingCalls.size(), MAX_CALLS_PER_JOB));
-        Placement placement = takeInputs(replica, voters, queue, permit.isHeld(), inputs);
+        Placement placement = takeInputs(replica, voters, queue, permit, inputs);
         if (inputs.isEmpty()) {
             if (permit.isHeld()) {
                 runtime.timers().scheduleAfter(0, permit::release);
@@ -252,7 +253,15 @@ public final class WritePipeline {
                 createState(replica, placement),
                 rows,
                 wallMillis);
-        EvaluationJob job = new EvaluationJob(evaluator, inputs, rows, overlay, start, maxBytes, permit);
+        EvaluationJob job = new EvaluationJob(
+                evaluator,
+                inputs,
+                rows,
+                overlay,
+                start,
+                maxBytes,
+                permit,
+                largeWrites.getProcedurePermit(firstCall.getCall(), permit));
         queue.job = job;
         queue.grantedPermit = null;
         submitJob(replica, job);
@@ -280,7 +289,7 @@ public final class WritePipeline {
             return;
         }
         queue.permitWaiter = queue.waitingCalls.element();
-        permit.awaitGrant(queue.permitWaiter, () -> {
+        permit.awaitGrant(queue.permitWaiter, queue.computePermitBytes(queue.permitWaiter), () -> {
             queue.permitWaiter = null;
             queue.grantedPermit = permit;
             advanceWrites(replica);
@@ -319,12 +328,15 @@ public final class WritePipeline {
             Replica replica,
             VoterSet voters,
             WriteQueue queue,
-            boolean hasLargePermit,
+            JobQueue.Permit permit,
             List<EvaluationJob.Input> inputs) {
         // The shard map may use the disk reserve, since adding a node is a remedy for full disks.
         boolean hasSpace = (!runtime.isDiskFull() && voters.hasWritableMajority(false))
                 || replica.getGroupId().equals(ShardRecords.SYSTEM_GROUP_ID);
-        while (!queue.waitingCalls.isEmpty() && inputs.size() < MAX_CALLS_PER_JOB) {
+        boolean hasLargePermit = permit.isHeld();
+        // A part of a permit covers one call.
+        int maxCallCount = hasLargePermit && !permit.isWhole() ? 1 : MAX_CALLS_PER_JOB;
+        while (!queue.waitingCalls.isEmpty() && inputs.size() < maxCallCount) {
             PendingCall call = queue.waitingCalls.element();
             CommitRequest commit = call.getRequest().getCommit();
             boolean setsPlacement = commit.hasSetPlacement() || call.getCall().hasPlacementRefresh();

@@ -18,6 +18,9 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     /** A response that waits for {@code position} to commit. {@code hasEntry} says that the entry there is its own. */
     record Reply(PendingCall call, Response response, long position, boolean hasEntry) {}
 
+    /** A call that turned out to read or write too much for a small job, and the size for which it needs a permit. */
+    record LargeCall(PendingCall call, long byteCount) {}
+
     final ArrayDeque<PendingCall> waitingCalls = new ArrayDeque<>(2);
     final ArrayDeque<Reply> replies = new ArrayDeque<>(2);
 
@@ -34,9 +37,8 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     @Nullable
     TurnQueue turns;
 
-    /** A call that turned out to read or write too much for a small job. */
     @Nullable
-    PendingCall largeCall;
+    LargeCall largeCall;
     /** The call that waits in the node's queue of large writes. */
     @Nullable
     PendingCall permitWaiter;
@@ -44,12 +46,17 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     JobQueue.@Nullable Permit grantedPermit;
 
     boolean needsLargePermit(PendingCall call) {
-        return !call.isDone()
-                && (call.equals(largeCall)
-                        || call.getCall().getSerializedSize()
-                                        + call.getCall().getExpansionBytes()
-                                        + call.getCall().getDelivery().getExpansionBytes()
-                                > MeteredReader.SMALL_JOB_BYTES);
+        return !call.isDone() && computePermitBytes(call) > 0;
+    }
+
+    /** Returns the size for which {@code call} needs a permit before it starts, or 0. */
+    long computePermitBytes(PendingCall call) {
+        long carriedBytes = (long) call.getCall().getSerializedSize()
+                + call.getCall().getExpansionBytes()
+                + call.getCall().getDelivery().getExpansionBytes();
+        return Math.max(
+                carriedBytes > MeteredReader.SMALL_JOB_BYTES ? carriedBytes : 0,
+                largeCall != null && call.equals(largeCall.call()) ? largeCall.byteCount() : 0);
     }
 
     @Override
@@ -65,7 +72,7 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     void removeFinishedCalls() {
         waitingCalls.removeIf(PendingCall::isDone);
         replies.removeIf(reply -> reply.call().isDone());
-        largeCall = largeCall == null || largeCall.isDone() ? null : largeCall;
+        largeCall = largeCall == null || largeCall.call().isDone() ? null : largeCall;
         permitWaiter = permitWaiter == null || permitWaiter.isDone() ? null : permitWaiter;
     }
 

@@ -9,7 +9,9 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.EventCounts.Event;
 import io.kopra.core.runtime.Timers;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LargeWritesTest implements Clock {
@@ -55,6 +57,23 @@ class LargeWritesTest implements Clock {
 
         assertThat(writes.createPermit(delivery.build()).tryAcquire()).isFalse();
         assertThat(writes.createPermit(Call.getDefaultInstance()).tryAcquire()).isTrue();
+    }
+
+    @Test
+    void proceduresShareThePermitsByTheirBytes() {
+        Call.Builder delivery = Call.newBuilder();
+        delivery.getDeliveryBuilder().setSenderGroupId("sender");
+        List<JobQueue.Permit> permits = Stream.generate(() -> writes.createPermit(delivery.build()))
+                .limit(100)
+                .toList();
+
+        // Each of the four permits has 16 MiB.
+        assertThat(permits.stream().filter(permit -> permit.tryAcquire(1 << 20)))
+                .hasSize(64);
+        assertThat(permits.getFirst().tryAcquire(2 << 20)).isFalse();
+        permits.get(1).release();
+        assertThat(permits.getFirst().tryAcquire(2 << 20)).isTrue();
+        assertThat(permits.getLast().tryAcquire(1)).isFalse();
     }
 
     /** Returns the time between two bulk writes, while one write is timed each millisecond. */

@@ -53,6 +53,7 @@ final class ScriptedCluster {
     static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
 
     private static final long TIMEOUT_NANOS = 10 * LEASE_NANOS;
+    private static final long DEFAULT_BUFFERED_BYTES = 1 << 20;
 
     record SentMessage(int senderSite, int receiverSite, ReplicaMessage body) {
         /** Returns the content of a control message, or else only the group id. */
@@ -105,14 +106,14 @@ final class ScriptedCluster {
 
     /** Creates a cluster with {@code nodeCounts} nodes in its sites, and starts none. */
     ScriptedCluster(Timing timing, List<Integer> nodeCounts) {
-        this(timing, nodeCounts, 0);
+        this(timing, nodeCounts, 0, DEFAULT_BUFFERED_BYTES);
     }
 
-    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, int witnessOnlySites) {
+    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, int witnessOnlySites, long maxBufferedBytes) {
         ClusterSettings settings = new ClusterSettings(
                 new ClusterSettings.Topology(nodeCounts, witnessOnlySites, 4),
                 timing,
-                new Capacity(1_000, 1 << 20, 64 << 10, 64 << 10),
+                new Capacity(1_000, maxBufferedBytes, 64 << 10, 64 << 10),
                 ReadPolicy.ADAPTIVE,
                 new WalSettings(8 << 10, 64 << 10, 256 << 10),
                 new ClusterSettings.Latency(ROUND_TRIP_NANOS, 2_000_000, 2_000_000, 200_000));
@@ -142,7 +143,12 @@ final class ScriptedCluster {
 
     /** {@code witnessOnlySites} is a bit mask by site index. */
     static ScriptedCluster startWithGroup(Timing timing, int witnessOnlySites) {
-        ScriptedCluster script = new ScriptedCluster(timing, List.of(1, 1, 1, 1, 1), witnessOnlySites);
+        return startWithGroup(timing, witnessOnlySites, DEFAULT_BUFFERED_BYTES);
+    }
+
+    static ScriptedCluster startWithGroup(Timing timing, int witnessOnlySites, long maxBufferedBytes) {
+        ScriptedCluster script =
+                new ScriptedCluster(timing, List.of(1, 1, 1, 1, 1), witnessOnlySites, maxBufferedBytes);
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
         script.createGroups(List.of(GROUP_ID));

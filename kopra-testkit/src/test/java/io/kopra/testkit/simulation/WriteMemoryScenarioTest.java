@@ -10,11 +10,12 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.core.execution.MeteredReader;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Call;
 import io.kopra.core.wire.Accept;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -28,17 +29,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Schedules in which a leader could hold writes that no budget counts. */
 class WriteMemoryScenarioTest {
-    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+    private static final int WHOLE_PERMIT_BYTES = 16 << 20;
+
+    private ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    /** The default budget admits no other call beside one that takes a whole permit. */
+    private void startWithBudgetOfSmallestHeap() {
+        script = ScriptedCluster.startWithGroup(Timing.DEFAULT, 0, 40 << 20);
+    }
 
     @Test
     void smallMessageOfManyStepsWaitsForAPermitForLargeWrites() {
+        startWithBudgetOfSmallestHeap();
         script.createGroups(List.of("busy", "receiver"));
         ActionRegistry registry = script.testbed.registry();
         Action slowAction = registry.createAction(null, List.of(), List.of(), 0, LEASE_NANOS / 4);
         List<Response> largeResponses = new ArrayList<>();
         Call largeCall = Call.newBuilder()
                 .setRequest(script.createWrite("busy", slowAction))
-                .setExpansionBytes(MeteredReader.SMALL_JOB_BYTES)
+                .setExpansionBytes(WHOLE_PERMIT_BYTES)
                 .build();
         Mutation delete = Mutations.createDelete(Ledger.SCRATCH_PREFIX.bytes());
         Action message = registry.createAction(null, Collections.nCopies(2_000, delete), List.of(), 0, 0);
@@ -79,11 +88,12 @@ class WriteMemoryScenarioTest {
 
     @Test
     void procedureThatWritesMuchWaitsForAPermitForLargeWrites() {
+        startWithBudgetOfSmallestHeap();
         script.createGroups(List.of("busy"));
         Action slowAction = script.testbed.registry().createAction(null, List.of(), List.of(), 0, LEASE_NANOS / 4);
         Call largeCall = Call.newBuilder()
                 .setRequest(script.createWrite("busy", slowAction))
-                .setExpansionBytes(MeteredReader.SMALL_JOB_BYTES)
+                .setExpansionBytes(WHOLE_PERMIT_BYTES)
                 .build();
         script.getMachine(A).submitCall(largeCall, _ -> {});
         script.sentMessages.clear();
@@ -117,7 +127,6 @@ class WriteMemoryScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "slow_procedure_writes_are_serialized", failure = "the duration of the other group's call")
     void slowProceduresThatWriteMuchDoNotDelayAnotherGroup() {
         List<String> groupIds = ScriptedCluster.listGroupIds(8);
         script.createGroups(groupIds);
@@ -135,6 +144,41 @@ class WriteMemoryScenarioTest {
         assertThat(script.getNowNanos() - startNanos)
                 .as("the duration of the other group's call")
                 .isLessThan(LEASE_NANOS);
+    }
+
+    @Test
+    void slowProcedureBehindALargePutDoesNotDelayAnotherGroupsPut() {
+        startWithBudgetOfSmallestHeap();
+        script.createGroups(List.of("busy"));
+        ActionRegistry registry = script.testbed.registry();
+        // The first call occupies the group, so that one job takes the other two.
+        submitInOrder(
+                script.createWrite("busy", registry.createAction(null, List.of(), List.of(), 0, LEASE_NANOS / 20)));
+        submitInOrder(createLargePut("busy"));
+        submitInOrder(
+                script.createWrite("busy", registry.createAction(null, List.of(), List.of(), 0, LEASE_NANOS / 2)));
+        script.runFor(LEASE_NANOS / 10);
+        long startNanos = script.getNowNanos();
+
+        script.awaitSuccesses(List.of(script.submit(A, createLargePut(GROUP_ID))));
+
+        assertThat(script.getNowNanos() - startNanos).isLessThan(LEASE_NANOS / 4);
+    }
+
+    private void submitInOrder(Request request) {
+        script.submit(A, request);
+        script.runFor(LEASE_NANOS / 200);
+    }
+
+    private Request createLargePut(String groupId) {
+        Mutation put = Mutations.createPut(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[300_000]));
+        Action action = script.testbed.registry().createAction(null, List.of(put), List.of(), 0, 0);
+        return script.createRequest(groupId)
+                .setCommit(script.testbed
+                        .client()
+                        .createCommit(action.id())
+                        .setConditionalWrite(action.encodeConditionalWrite()))
+                .build();
     }
 
     /** Submits a small call to each group, which runs for 20 ms and puts one value. */

@@ -10,8 +10,7 @@
 
 **Options.** Releasing the permit of a blocked job would leave its rows on the heap with no bound.
 
-**Remains.** Blocked procedures still delay other large procedure calls and deliveries. A job is classified by its first call, so a procedure that follows a plain write of its own group can hold that write's permit.
-An argument of 6 MiB takes the permit for bulk writes.
+**Remains.** See [slow_procedure_writes_are_serialized](slow_procedure_writes_are_serialized.md), which divides these permits and classifies each call of a job.
 
 **Cost.** Twice as many large writes can be evaluated at once: two at the smallest heap.
 

@@ -1,6 +1,6 @@
 # Deletes on disks with no free space make current reads fail
 
-Open. Found by an independent model testing position jumps on full file systems. Release 0.2.0 has it too.
+Found by an independent model testing position jumps on full file systems. Release 0.2.0 has it too.
 
 ## How it showed
 
@@ -21,9 +21,20 @@ The health check ignored a stall while `isDiskFull()`. The test then passed, whi
 In a simulation with all five disks below the reserve and a hung sync at the leader, a delete and a current read of its group then each failed after 100 s of retries.
 Without the change, the delete took 3 s and the read 0.08 s. So one node's failure would stop a group, and the change was dropped.
 
-A fix probably needs a separate heartbeat state: a node that cannot write is no candidate for leadership, but counts toward the majority of a read. That was not attempted.
+## Fix
+
+The heartbeat has [a separate state](stuck_store_costs_majority.md) for a node that cannot write. It stays suspected, so a healthy site takes over from a hung disk as before.
+It counts towards the majority of a current read, because a position query writes nothing. If no full site is healthy, witnesses forward reads to a stalled one.
+
+Each such read costs a round trip, since the nodes hold no leases. Writes and watches still get `NO_MAJORITY`.
+
+## What remains
+
+A current read of a group whose own delete is undecided waits for that delete. Some voters have logged it, so a later leader may or may not adopt it, and deciding takes a write.
+A second attempt let a leader that a majority confirms skip its own tail, as it does under leases. The test's read of that group still failed, probably because the WALs fill at
+different times and another site had started an election by then. The change was dropped.
 
 ## Test
 
-`ExhaustedDiskScenarioTest.servesCurrentReadsWhileADeleteInAnotherGroupWaits` is expected to fail, with `NO_MAJORITY` and a stalled WAL.
-`servesCurrentReadsOfIdleGroups` is the control: with no delete, the reads succeed.
+`ExhaustedDiskScenarioTest.servesCurrentReadsWhileADeleteInAnotherGroupWaits` reads every other group at every site.
+`servesCurrentReadsOfIdleGroups` is the control with no delete.

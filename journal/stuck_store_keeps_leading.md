@@ -7,7 +7,7 @@
 **Cause.** Only the WAL's syncs counted for a node's health.
 
 **Fix.** `StallDetector` compares counts of steps once a tick. After 10 s without one, the node is stalled exactly as with a hung WAL: it reports itself unhealthy, stops using its leases, and other sites
-take over. `status` names the thread, and `kopra_store_stuck` has an alert. The node does not halt, and resumes by itself. It was meant to go on voting, but [does not count towards a majority](stuck_store_costs_majority.md).
+take over. `status` names the thread, and `kopra_store_stuck` has an alert. The node does not halt, and resumes by itself. It goes on voting, but at first [did not count towards a majority](stuck_store_costs_majority.md).
 
 | Counts as a step | Why |
 |---|---|

@@ -7,13 +7,14 @@ import io.kopra.core.proto.Heartbeat;
 import io.kopra.core.proto.HeartbeatReply;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Route;
+import io.kopra.core.proto.StorageStall;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Exchanges heartbeats with each peer, and decides which peers are suspected and which direct links work. Suspicion
@@ -24,7 +25,7 @@ public final class FailureDetector {
     private final Topology topology;
     private final Messenger messenger;
     private final HeartbeatSchedule schedule = new HeartbeatSchedule();
-    private final BooleanSupplier isWalStalled;
+    private final Supplier<StorageStall> stallSupplier;
     private final int incarnation;
     private final Standby standby;
     private List<VoterSet> voterSets = List.of();
@@ -32,18 +33,19 @@ public final class FailureDetector {
     private long lastCheckNanos;
     private long healthySinceNanos;
     private boolean isHealthy = true;
+    private StorageStall storageStall = StorageStall.STORAGE_STALL_NONE;
     private boolean isResigning;
 
     public FailureDetector(
             NodeRuntime runtime,
             Topology topology,
             Messenger messenger,
-            BooleanSupplier isWalStalled,
+            Supplier<StorageStall> stallSupplier,
             int incarnation) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;
-        this.isWalStalled = isWalStalled;
+        this.stallSupplier = stallSupplier;
         this.incarnation = incarnation;
         lastCheckNanos = runtime.getNowNanos();
         healthySinceNanos = lastCheckNanos;
@@ -57,9 +59,14 @@ public final class FailureDetector {
         return standby;
     }
 
-    /** Returns whether this node has a two-way majority in some shard and a working WAL, and is not resigning. */
+    /** Returns whether this node has a two-way majority in some shard and working storage, and is not resigning. */
     public boolean isHealthy() {
         return isHealthy;
+    }
+
+    /** Returns the stall that this node reports to its peers. */
+    public StorageStall getStorageStall() {
+        return storageStall;
     }
 
     /** Returns whether this node has been healthy for so long that its peers have stopped suspecting it. */
@@ -106,6 +113,7 @@ public final class FailureDetector {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSentNanos(nowNanos)
                 .setIsHealthy(isHealthy)
+                .setStorageStall(storageStall)
                 .setStandbyShardCount(standby.getShardCount())
                 .addAllProcedureNames(topology.getProcedureNames())
                 .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())
@@ -150,7 +158,9 @@ public final class FailureDetector {
                 || voterSets.stream()
                         .anyMatch(
                                 voters -> SiteSets.countSites(voters.selectSites(isReachable)) >= voters.getMajority());
-        isHealthy = hasMajority && !isWalStalled.getAsBoolean() && !isResigning;
+        boolean isAvailable = hasMajority && topology.isDiskVerified() && !isResigning;
+        storageStall = isAvailable ? stallSupplier.get() : StorageStall.STORAGE_STALL_NONE;
+        isHealthy = isAvailable && storageStall == StorageStall.STORAGE_STALL_NONE;
         if (!isHealthy) {
             healthySinceNanos = nowNanos;
             standby.startStandby();
@@ -169,8 +179,9 @@ public final class FailureDetector {
         }
         peer.isLinked = nowNanos - peer.lastDirectReplyNanos <= intervals.getLinkTimeoutNanos();
         peer.isResponsive = nowNanos - peer.lastReplyNanos <= intervals.getLinkTimeoutNanos();
-        peer.isSuspected =
-                nowNanos - peer.lastReplyNanos > intervals.getSuspicionNanos() || !peer.lastHeartbeat.getIsHealthy();
+        boolean hasTimedOut = nowNanos - peer.lastReplyNanos > intervals.getSuspicionNanos();
+        peer.isSuspected = hasTimedOut || !peer.lastHeartbeat.getIsHealthy();
+        peer.storageStall = hasTimedOut ? StorageStall.STORAGE_STALL_NONE : peer.lastHeartbeat.getStorageStall();
         if (!peer.isSuspected) {
             peer.lastUnsuspectedNanos = nowNanos;
         }

@@ -2,6 +2,7 @@ package io.kopra.core.cluster;
 
 import io.kopra.api.proto.Member;
 import io.kopra.core.proto.Heartbeat;
+import io.kopra.core.proto.StorageStall;
 
 /** A member that shares a shard with this node, and what this node has observed of it. */
 public final class Peer {
@@ -9,6 +10,7 @@ public final class Peer {
 
     // Maintained by FailureDetector.
     boolean isSuspected;
+    StorageStall storageStall = StorageStall.STORAGE_STALL_NONE;
     boolean isLinked = true;
     boolean isResponsive = true;
     boolean isDisconnected;
@@ -43,9 +45,19 @@ public final class Peer {
         return member.getSite();
     }
 
-    /** Returns whether the peer is silent, or reports that it has no majority or a stalled WAL. */
+    /** Returns whether the peer is silent, or reports that it has no majority or stalled storage. */
     public boolean isSuspected() {
         return isSuspected;
+    }
+
+    /** Returns whether the peer is unsuspected, or suspected only for a stuck store that does not stop its votes. */
+    boolean canVote() {
+        return !isSuspected || storageStall == StorageStall.STORAGE_STALL_VOTING;
+    }
+
+    /** Returns whether the peer is unsuspected, or suspected only for its stalled storage. */
+    public boolean canRead() {
+        return !isSuspected || storageStall != StorageStall.STORAGE_STALL_NONE;
     }
 
     /** Returns whether the peer is suspected and does not reply either. */

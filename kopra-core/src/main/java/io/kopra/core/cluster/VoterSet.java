@@ -66,8 +66,24 @@ public final class VoterSet {
         return selectSites(peer -> !peer.isSuspected);
     }
 
+    /** Returns the live sites, and those that vote although their store is stuck. */
+    public int getAcceptingSites() {
+        return selectSites(Peer::canVote);
+    }
+
+    /** Returns the live sites, and those whose storage is stalled. All of them answer reads and position queries. */
+    public int getReadableSites() {
+        return selectSites(Peer::canRead);
+    }
+
+    /** Returns whether a majority votes. */
     public boolean hasLiveMajority() {
-        return SiteSets.countSites(getLiveSites()) >= getMajority();
+        return SiteSets.countSites(getAcceptingSites()) >= getMajority();
+    }
+
+    /** Returns whether a majority can confirm the position of a current read, which takes no write. */
+    public boolean hasReadableMajority() {
+        return SiteSets.countSites(getReadableSites()) >= getMajority();
     }
 
     /** Returns whether a majority has replied lately. This turns false well before {@link #hasLiveMajority}. */
@@ -122,8 +138,10 @@ public final class VoterSet {
         return isOwnDiskFull ? SiteSets.remove(sites, ownSite) : sites;
     }
 
+    /** Returns whether a majority votes and has free disk space. */
     public boolean hasWritableMajority(boolean isOwnDiskFull) {
-        return SiteSets.countSites(getWritableSites(isOwnDiskFull)) >= getMajority();
+        int sites = selectSites(peer -> peer.canVote() && !peer.lastHeartbeat.getIsDiskFull());
+        return SiteSets.countSites(isOwnDiskFull ? SiteSets.remove(sites, ownSite) : sites) >= getMajority();
     }
 
     /** Returns the voting sites that are this node or a peer that matches {@code filter}. */

@@ -174,8 +174,11 @@ final class Inspector {
         Placement placement = replica.getPlacement();
         int liveSites = voters.getLiveSites();
         if (!voters.hasLiveMajority()) {
-            problems.add("Writes and current reads are refused: only sites %s are reachable"
-                    .formatted(topology.listSiteNames(liveSites)));
+            problems.add(
+                    voters.hasReadableMajority()
+                            ? "Writes are refused: the storage of too many voters is stalled"
+                            : "Writes and current reads are refused: only sites %s are reachable"
+                                    .formatted(topology.listSiteNames(voters.getReadableSites())));
         } else if (!roles.leases.hasMajorityGrant(voters)) {
             problems.add("Current reads need a round trip: this node lacks leases from a majority");
         } else if (!voters.hasWritableMajority(runtime.isDiskFull())) {

@@ -91,8 +91,7 @@ final class RunningNode implements Membership.Host {
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
         messenger = new Messenger(
                 runtime, topology, this::createFrame, batches::getSyncedVoteSequence, peerRecords::getRecordView);
-        detector = new FailureDetector(
-                runtime, topology, messenger, () -> batches.isStalled() || !topology.isDiskVerified(), incarnation);
+        detector = new FailureDetector(runtime, topology, messenger, batches::getStorageStall, incarnation);
         replicas = new ReplicaCache(runtime, topology, batches, recovered, nodeRecord.getIncarnation());
         ShardTerms terms = new ShardTerms(topology, batches, recovered.terms());
         ReplicaLog replicaLog = new ReplicaLog(runtime, topology, batches, replicas, recovered);

@@ -10,6 +10,7 @@ import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.StorageStall;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
@@ -58,21 +59,26 @@ public final class LeaderChoice {
 
     /**
      * Returns the site of the highest known ballot if it can lead; otherwise the first that can among the home and the
-     * other full sites in order of distance; otherwise any live site, since a demoted one may still have rows.
+     * other full sites in order of distance; otherwise any live site, since a demoted one may still have rows. A full site with
+     * stalled storage is chosen only if no other full site is healthy.
      */
     public int chooseLeaderSite(Replica replica, VoterSet voters, int declinedSites) {
         int ownSite = topology.getSite();
-        int liveSites = voters.getLiveSites() & topology.getStorageSites() & ~declinedSites;
+        int eligibleSites = topology.getStorageSites() & ~declinedSites;
         if (!replica.hasRows()) {
-            liveSites = SiteSets.remove(liveSites, ownSite);
+            eligibleSites = SiteSets.remove(eligibleSites, ownSite);
         }
+        int liveSites = voters.getLiveSites() & eligibleSites;
         Placement placement = getLeadingPlacement(replica);
         boolean isAssigned = Placements.isAssigned(placement);
-        int candidates = preferSites(liveSites, isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL);
+        int rowSites = isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL;
+        int healthySites = detector.isHealthy() ? liveSites : SiteSets.remove(liveSites, ownSite);
+        int stalledSites = (healthySites & rowSites) == 0 ? findStalledSites(voters, eligibleSites & rowSites) : 0;
+        int candidates = stalledSites == 0 ? preferSites(liveSites, rowSites) : stalledSites;
         candidates = preferSites(candidates, ~voters.getSitesLackingProcedures());
-        candidates = preferSites(candidates, voters.getWritableSites(runtime.isDiskFull()));
-        if (!detector.isHealthy()) {
-            candidates = preferSites(candidates, ~SiteSets.of(ownSite));
+        if (stalledSites == 0) {
+            candidates = preferSites(candidates, voters.getWritableSites(runtime.isDiskFull()));
+            candidates = preferSites(candidates, healthySites);
         }
         candidates = preferSites(candidates, ~shedding.findRelievedSites(voters, replica.getShard(), terms));
         if (mayHaveOnlyRows(replica, voters) && SiteSets.contains(liveSites, ownSite)) {
@@ -93,6 +99,17 @@ public final class LeaderChoice {
             return ownSite;
         }
         return voters.findNearestSite(isAssigned ? placement.getHomeSite() : ownSite, candidates);
+    }
+
+    /** Returns those of {@code sites} whose storage is stalled, and only those that still vote if there are any. */
+    private int findStalledSites(VoterSet voters, int sites) {
+        int ownSites = SiteSets.of(topology.getSite());
+        StorageStall ownStall = detector.getStorageStall();
+        int stalledSites = (voters.getReadableSites() & ~voters.getLiveSites())
+                | (ownStall == StorageStall.STORAGE_STALL_NONE ? 0 : ownSites);
+        int acceptingSites =
+                voters.getAcceptingSites() & ~(ownStall == StorageStall.STORAGE_STALL_READ_ONLY ? ownSites : 0);
+        return preferSites(stalledSites & sites, acceptingSites);
     }
 
     /** Returns whether this site is being demoted while a row site is down. The live row sites may all be copying its rows. */

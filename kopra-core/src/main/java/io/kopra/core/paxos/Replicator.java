@@ -16,6 +16,7 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.StorageStall;
 import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.GroupMessenger;
@@ -612,7 +613,8 @@ public final class Replicator {
         replication.skippedSites = 0;
         long nextPosition = replica.getLastPosition() + 1;
         int missingSites = ~replication.votes.getAcceptedSites(replica.getLastPosition());
-        if (SiteSets.contains(missingSites, localVoter.getSite()) && !batches.isStalled()) {
+        if (SiteSets.contains(missingSites, localVoter.getSite())
+                && batches.getStorageStall() != StorageStall.STORAGE_STALL_READ_ONLY) {
             acceptor.acceptEntries(
                     replica,
                     replication.ballot,
@@ -620,7 +622,7 @@ public final class Replicator {
                     List.of(),
                     Accepts.computeRecipients(replica, replica.getLastPosition(), List.of(), 0));
         }
-        int liveFollowers = localVoter.getVoters(replica).getLiveSites() & getFollowerSites();
+        int liveFollowers = localVoter.getVoters(replica).getAcceptingSites() & getFollowerSites();
         sendAccept(replica, replication, missingSites & liveFollowers, nextPosition);
     }
 

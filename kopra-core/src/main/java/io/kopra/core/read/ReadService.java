@@ -125,7 +125,7 @@ public final class ReadService {
         boolean hasMissedBallot = mark != null && Ballots.isHigher(mark.getBallot(), replica.getAcceptedBallot());
         promotion.countRead(replica, call.getOrigin().site());
         if (hasMissedBallot || !currentReads.canReadLocally(replica, voters, call)) {
-            if (!voters.hasLiveMajority()) {
+            if (!voters.hasReadableMajority()) {
                 CallTable.failWithoutMajority(call, voters);
                 return;
             }
@@ -243,7 +243,7 @@ public final class ReadService {
             call.sendError(
                     ErrorCode.POSITION_TOO_OLD,
                     "Pin %d has expired, or its node has restarted".formatted(read.getPinId()));
-        } else if (SiteSets.contains(voters.getLiveSites(), site)) {
+        } else if (SiteSets.contains(voters.getReadableSites(), site)) {
             forwarder.forwardToSite(call, voters, site);
         } else {
             call.sendError(

@@ -7,6 +7,7 @@ import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.proto.MetadataWrite;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.StorageStall;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
@@ -134,6 +135,15 @@ public final class BatchWriter {
     /** Returns whether peers should go around this node, because its WAL or its store has stopped. */
     public boolean isStalled() {
         return isWalStalled() || !getStoreStall().isEmpty();
+    }
+
+    public StorageStall getStorageStall() {
+        if (!isStalled()) {
+            return StorageStall.STORAGE_STALL_NONE;
+        }
+        return isWalStalled() || isBacklogged()
+                ? StorageStall.STORAGE_STALL_READ_ONLY
+                : StorageStall.STORAGE_STALL_VOTING;
     }
 
     /** Returns why the store counts as stuck, or an empty string. */

@@ -104,7 +104,9 @@ public final class CallTable {
         long nowNanos = runtime.getNowNanos();
         for (PendingCall call : calls.copyElements()) {
             VoterSet voters = topology.findVotersIfVoting(call.getShard());
-            if (voters != null && needsMajority(call) && !voters.hasLiveMajority()) {
+            if (voters != null
+                    && needsMajority(call)
+                    && !(call.getRequest().hasRead() ? voters.hasReadableMajority() : voters.hasLiveMajority())) {
                 failWithoutMajority(call, voters);
             } else if (nowNanos >= call.getDeadlineNanos()) {
                 call.sendError(
@@ -129,6 +131,9 @@ public final class CallTable {
                         .formatted(
                                 voters.getSiteCount(),
                                 SiteSets.countSites(voters.selectSites(peer -> !peer.isSilent())),
-                                SiteSets.countSites(voters.getLiveSites())));
+                                SiteSets.countSites(
+                                        call.getRequest().hasRead()
+                                                ? voters.getReadableSites()
+                                                : voters.getAcceptingSites())));
     }
 }

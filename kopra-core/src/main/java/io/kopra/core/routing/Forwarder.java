@@ -39,8 +39,12 @@ public final class Forwarder {
     private static final int WATCH_TIMEOUT_LEASES = 5;
     private static final int MIN_REFUSABLE_RESPONSE_BYTES = 1 << 10;
 
-    /** {@code hasFallback} if another site can serve the call as soon as the member is unresponsive. */
-    private record Forward(PendingCall call, int memberId, long deadlineNanos, boolean hasFallback) {}
+    /**
+     * @param hasFallback another site can serve the call as soon as the member is unresponsive
+     * @param wasSuspected the member was chosen although its storage is stalled, because no healthy site can serve the call
+     */
+    private record Forward(
+            PendingCall call, int memberId, long deadlineNanos, boolean hasFallback, boolean wasSuspected) {}
 
     /** Watches with equal results refer to the same changes, so those need not be compared. */
     private record SharedResponseKey(int memberId, long position, List<Equivalence.Wrapper<Change>> changes) {}
@@ -76,10 +80,10 @@ public final class Forwarder {
 
     /** Passes {@code call} to the nearest other site that holds rows in {@code placement}. */
     public void forwardToFullSite(PendingCall call, VoterSet voters, Placement placement) {
-        int sites = voters.getLiveSites()
-                & Placements.getRowSites(placement)
-                & ~call.getOrigin().declinedSites();
-        int otherSites = SiteSets.remove(sites, topology.getSite());
+        int sites = SiteSets.remove(
+                Placements.getRowSites(placement) & ~call.getOrigin().declinedSites(), topology.getSite());
+        int liveSites = sites & voters.getLiveSites();
+        int otherSites = liveSites == 0 ? sites & voters.getReadableSites() : liveSites;
         int caughtUpSites = otherSites & ~voters.getStandbySites(call.getShard());
         int site = voters.findNearestSite(topology.getSite(), caughtUpSites == 0 ? otherSites : caughtUpSites);
         if (site < 0) {
@@ -128,20 +132,22 @@ public final class Forwarder {
         call.setMayTakeEffect(call.isWrite());
         call.enterStage(CallStage.FORWARDED);
         long forwardId = runtime.requestIds().allocateId();
+        Peer peer = topology.findPeer(memberId);
         forwards.put(
                 forwardId,
                 new Forward(
                         call,
                         memberId,
                         nowNanos + timeoutNanos + runtime.intervals().getRetryNanos(),
-                        hasFallback(call, memberId)));
+                        hasFallback(call, memberId),
+                        peer != null && peer.isSuspected()));
         ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
                 .setForwardId(forwardId)
                 .setCall(call.getCall())
                 .setTimeoutMillis(Math.clamp((timeoutNanos - marginNanos) / 1_000_000, 0, Integer.MAX_VALUE))
                 .setOriginSite(call.getOrigin().site())
                 .setDeclinedSites(declinedSites);
-        if (topology.findPeer(memberId) == null) {
+        if (peer == null) {
             forwarded.setClockEvidence(call.getOrigin().clockEvidence()); // Only a node of this site uses it.
         }
         runtime.countEvent(EventCounts.Event.FORWARDED_REQUESTS);
@@ -255,7 +261,9 @@ public final class Forwarder {
         long deadlineNanos = Math.min(
                 forward.deadlineNanos() + transferNanos,
                 call.getDeadlineNanos() + runtime.intervals().getRetryNanos());
-        forwards.put(forwardId, new Forward(call, forward.memberId(), deadlineNanos, forward.hasFallback()));
+        forwards.put(
+                forwardId,
+                new Forward(call, forward.memberId(), deadlineNanos, forward.hasFallback(), forward.wasSuspected()));
     }
 
     public void handleResponse(ForwardedResponse response) {
@@ -295,7 +303,9 @@ public final class Forwarder {
         List<Forward> expired = new ArrayList<>();
         forwards.values().removeIf(forward -> {
             Peer peer = topology.findPeer(forward.memberId());
-            boolean hasFailed = peer != null && (peer.isSuspected() || (forward.hasFallback() && !peer.isResponsive()));
+            boolean hasFailed = peer != null
+                    && ((forward.wasSuspected() ? !peer.canRead() : peer.isSuspected())
+                            || (forward.hasFallback() && !peer.isResponsive()));
             return (nowNanos >= forward.deadlineNanos() || hasFailed) && expired.add(forward);
         });
         for (Forward forward : expired) {

@@ -14,7 +14,6 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.PeerStatus;
-import io.kopra.junit.KnownBug;
 import io.kopra.storage.StallDetector;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Action;
@@ -165,7 +164,6 @@ class DiskScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "stuck_store_costs_majority", failure = "NO_MAJORITY")
     void nodeWithAStuckStoreCountsTowardsAMajority() {
         List.of(D, E).forEach(site -> script.getMachine(site).killProcess());
         script.commitWrite(A);
@@ -178,6 +176,41 @@ class DiskScenarioTest {
                         .getError()
                         .getCode())
                 .isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(3);
+    }
+
+    @Test
+    void repeatsALostAcceptToANeededNodeWithAStuckStore() {
+        List.of(D, E).forEach(site -> script.getMachine(site).killProcess());
+        stallStores(C);
+        Runnable reconnect = script.dropMessages(sent -> sent.receiverSite() == C && sent.isAccept());
+        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(2 * ROUND_TRIP_NANOS);
+        reconnect.run();
+
+        script.awaitSuccesses(List.of(write));
+    }
+
+    @Test
+    void oneFullSiteKeepsLeadingIfAllHaveAStuckStore() {
+        stallStores(A, B, C);
+        script.commitWrite(D);
+        script.sentMessages.clear();
+
+        for (int site : List.of(A, B, C, D, E)) {
+            script.awaitSuccesses(List.of(script.submit(site, script.createWrite(GROUP_ID))));
+            script.awaitSuccesses(List.of(script.submit(site, script.createRead(GROUP_ID))));
+        }
+        assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasPrepare());
+    }
+
+    private void stallStores(Integer... sites) {
+        List.of(sites).forEach(site -> script.getHardware(site).hungStore.addHold());
+        script.commitWrite(A);
+        script.runFor(StallDetector.TIMEOUT.toNanos() + 2 * LEASE_NANOS);
+        assertThat(sites)
+                .allMatch(site ->
+                        !script.getMachine(site).getStatus().getStoreStall().isEmpty());
     }
 
     @Test

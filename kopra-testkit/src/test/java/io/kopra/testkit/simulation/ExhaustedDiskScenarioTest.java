@@ -48,15 +48,18 @@ class ExhaustedDiskScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "deletes_without_space_fail_reads", failure = "while a delete waits for WAL space")
     void servesCurrentReadsWhileADeleteInAnotherGroupWaits() {
         exhaustDisks();
-        assertThat(IDLE_GROUP_IDS.stream().map(this::deleteGroup).anyMatch(Response::hasError))
-                .as("whether a delete has failed")
-                .isTrue();
+        String undecidedGroupId = IDLE_GROUP_IDS.stream()
+                .filter(groupId -> deleteGroup(groupId).hasError())
+                .findFirst()
+                .orElseThrow();
         script.runFor(2 * LEASE_NANOS);
 
         assertReadSucceeds(GROUP_ID, "while a delete waits for WAL space");
+        IDLE_GROUP_IDS.stream()
+                .filter(groupId -> !groupId.equals(undecidedGroupId))
+                .forEach(groupId -> assertReadSucceeds(groupId, "while a delete waits for WAL space"));
     }
 
     private void exhaustDisks() {
@@ -79,14 +82,17 @@ class ExhaustedDiskScenarioTest {
     }
 
     private void assertReadSucceeds(String groupId, String condition) {
-        Response response = script.submit(A, script.createRead(groupId)).awaitResponse();
-        assertThat(response.hasError())
-                .withFailMessage(
-                        "The current read of groupId=%s failed %s: errorCode=%s, isWalStalled=%s",
-                        groupId,
-                        condition,
-                        response.getError().getCode(),
-                        script.getMachine(A).getStatus().getIsWalStalled())
-                .isFalse();
+        for (int site = 0; site < script.cluster.getMachines().size(); site++) {
+            Response response = script.submit(site, script.createRead(groupId)).awaitResponse();
+            assertThat(response.hasError())
+                    .withFailMessage(
+                            "The current read of groupId=%s at site=%d failed %s: errorCode=%s, isWalStalled=%s",
+                            groupId,
+                            site,
+                            condition,
+                            response.getError().getCode(),
+                            script.getMachine(A).getStatus().getIsWalStalled())
+                    .isFalse();
+        }
     }
 }

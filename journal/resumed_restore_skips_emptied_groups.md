@@ -22,7 +22,7 @@ A restore of one group has no state in the map, so an emptied group also forgets
 
 A `create` could resume a cut from before the recovery, and copy emptied groups under the earlier time. The recovery now ends the cut. A restore that had finished stays finished.
 
-If a majority's disks are rolled back instead, each group's restore id returns with its rows, so a resume is right. By reading, a command that outlasts such a rollback does not repeat the groups that it has passed.
+If a majority's disks are rolled back instead, each group's restore id returns with its rows, so a resume is right. A command that outlasts such a rollback [repeats its pass](restore_skips_rolled_back_groups.md).
 
 ## Cost
 

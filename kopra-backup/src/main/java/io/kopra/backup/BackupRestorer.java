@@ -17,6 +17,7 @@ import io.kopra.api.proto.ListedGroup;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Partition;
@@ -27,6 +28,7 @@ import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,7 +80,7 @@ public record BackupRestorer(
         if (!isCut && !isOtherCluster()) {
             // The backup's queues are of no single moment, and the cluster still has its own.
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
-            restorePartitions(createSettings(runId, "").build(), _ -> List.of());
+            repeatUntilNoJump(() -> restorePartitions(createSettings(runId, "").build(), _ -> List.of()));
             return new ClusterResult(backup.getManifest().getGroupCount(), false, 0, 0);
         }
         BackupState previous = control.fetchCurrentMap().getBackup();
@@ -110,11 +112,39 @@ public record BackupRestorer(
             repeatCheck(restoreId, messages, wasRestoring);
         }
         RestoreGroups sharedSettings = settings.build();
-        restorePartitions(sharedSettings, messages::getReceiverMarks);
-        long deletedCount = policy == OtherGroups.KEEP ? 0 : resetOtherGroups(sharedSettings, messages, policy);
+        AtomicLong deletedCount = new AtomicLong();
+        repeatUntilNoJump(() -> {
+            restorePartitions(sharedSettings, messages::getReceiverMarks);
+            if (policy != OtherGroups.KEEP) {
+                deletedCount.accumulateAndGet(resetOtherGroups(sharedSettings, messages, policy), Math::max);
+            }
+        });
         control.submitChange(BackupChange.Kind.FINISH_RESTORE, restoreId);
         return new ClusterResult(
-                backup.getManifest().getGroupCount(), isOtherCluster(), messages.getUnappliedCount(), deletedCount);
+                backup.getManifest().getGroupCount(),
+                isOtherCluster(),
+                messages.getUnappliedCount(),
+                deletedCount.get());
+    }
+
+    /** A shard whose positions jump during {@code restorePass} may have lost its commits. A repeat skips the complete groups. */
+    private void repeatUntilNoJump(Runnable restorePass) {
+        List<Long> jumpOffsets = fetchJumpOffsets();
+        while (true) {
+            restorePass.run();
+            List<Long> laterOffsets = fetchJumpOffsets();
+            if (laterOffsets.equals(jumpOffsets)) {
+                return;
+            }
+            jumpOffsets = laterOffsets;
+            progressPrinter.accept("Positions have jumped, so each group is checked again");
+        }
+    }
+
+    private List<Long> fetchJumpOffsets() {
+        return control.fetchCurrentMap().getShardsList().stream()
+                .map(Shard::getJumpOffset)
+                .toList();
     }
 
     private void startGeneration(RestoreGroups.Builder settings) {

@@ -4,6 +4,7 @@ import static io.kopra.cli.backup.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
@@ -16,11 +17,14 @@ import io.kopra.api.Positions;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
+import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
@@ -35,6 +39,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.TaskRunner;
+import io.kopra.backup.repository.Partition;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.task.GroupClient;
@@ -53,6 +58,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -310,6 +316,59 @@ class BackupRestoreTest {
 
             assertThat(readRows("mailbox")).isEqualTo(expectedRows);
             assertThat(control.fetchCurrentMap().getBackup().getIsRestoring()).isEqualTo(hasEarlierRestore);
+        }
+    }
+
+    /** Tasks that succeed without running, and then a jump, are what a rollback of a majority looks like to the command. */
+    @Test
+    void repeatsThePassDuringWhichPositionsHaveJumped() throws Exception {
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        List<Row> expectedRows = readRows("mailbox");
+        cluster.runBackupCommand(0, "create", file);
+        long position = commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
+        try (AdminClient admin = cluster.openAdminClient();
+                Repository repository = BackupFiles.openFile(Path.of(file), _ -> true, _ -> {})) {
+            ShardMap shardMap = ShardMapReader.fetchShardMap(admin, TIMEOUT);
+            BackupTask template = BackupTask.newBuilder()
+                    .setRequestTimeoutMillis((int) TIMEOUT.toMillis())
+                    .build();
+            TaskRunner localRunner = TaskRunner.createLocalRunner(template, () -> repository, () -> client);
+            AtomicBoolean hasLostTask = new AtomicBoolean();
+            TaskRunner lossyRunner = new TaskRunner() {
+                @Override
+                public <T> List<BackupTaskResult> runTasks(
+                        List<Assignment<T>> assignments, Function<List<T>, BackupTask.Builder> createTask) {
+                    if (assignments.isEmpty()
+                            || !createTask.apply(List.of()).hasRestore()
+                            || hasLostTask.getAndSet(true)) {
+                        return localRunner.runTasks(assignments, createTask);
+                    }
+                    MembershipChange jump = MembershipChange.newBuilder()
+                            .setMinPosition(position)
+                            .build();
+                    Futures.getUnchecked(admin.callMethod(
+                            shardMap.getMembers(0).getAddress(), AdminGrpc.getChangeMembershipMethod(), jump, TIMEOUT));
+                    return List.of();
+                }
+
+                @Override
+                public BackupTaskResult runPartitionTask(
+                        ClusterControl control, Partition partition, BackupTask.Builder task) {
+                    return localRunner.runPartitionTask(control, partition, task);
+                }
+
+                @Override
+                public int getPartitionConcurrency() {
+                    return 1;
+                }
+            };
+            ClusterControl control = new ClusterControl(admin, shardMap, TIMEOUT);
+
+            new BackupRestorer(control, client, repository.openBackup(null), lossyRunner, _ -> {})
+                    .restoreCluster(1, BackupRestorer.OtherGroups.CHECK);
+
+            assertThat(hasLostTask).isTrue();
+            assertThat(readRows("mailbox")).isEqualTo(expectedRows);
         }
     }
 

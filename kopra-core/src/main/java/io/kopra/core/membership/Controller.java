@@ -121,10 +121,24 @@ final class Controller {
                     > ShardRecords.getSystemShard(shardMap).getRecoveryCount();
             return mayHaveLostMaps ? ProvisionalMaps.markProvisional(shardMap, jumped, getWallMillis()) : jumped;
         }
-        ShardMap planned = MapPlanner.planMap(shardMap, monitor.collectObservations());
-        return planned.getVersion() > shardMap.getVersion() || ProvisionalMaps.isProvisional(shardMap)
+        Observations observations = monitor.collectObservations();
+        ShardMap planned = MapPlanner.planMap(shardMap, observations);
+        if (ProvisionalMaps.isProvisional(shardMap)) {
+            return raiseVersionIfUnanswered(raiseVersionIfForced(shardMap, planned), observations);
+        }
+        return planned.getVersion() > shardMap.getVersion()
                 ? raiseVersionIfForced(shardMap, planned)
                 : backupChanges.endExpiredCut(shardMap, runtime.getNowNanos());
+    }
+
+    /** A map that is confirmed without some member must outrank a lost forced map there, whose version is ahead of the time. */
+    private ShardMap raiseVersionIfUnanswered(ShardMap successor, Observations observations) {
+        if (ProvisionalMaps.isProvisional(successor)
+                || successor.getMembersList().stream().allMatch(member -> observations.isLive(member.getMemberId()))) {
+            return successor;
+        }
+        return ProvisionalMaps.assignVersion(
+                successor, Math.max(successor.getVersion(), getWallMillis() + OperatorChanges.FORCED_VERSION_STEP));
     }
 
     /** Executes an operator's change. This node need not be the controller. */

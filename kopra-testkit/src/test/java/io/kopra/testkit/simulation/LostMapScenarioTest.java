@@ -7,6 +7,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
@@ -15,6 +16,8 @@ import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -87,6 +90,38 @@ class LostMapScenarioTest {
         restarts.get(1).run();
         script.runFor(5 * LEASE_NANOS);
         assertThat(script.changeMembership(executorIndex, change)).isNull();
+    }
+
+    @Test
+    void lostForcedMapOfAMinorityDoesNotUndoAConfirmedChange() {
+        List<Machine> otherMachines = listOtherMachines();
+        List<Runnable> majorityRestarts = killMachines(otherMachines.subList(0, 2));
+        Runnable restartSkippedMachine = systemMachines.get(A).killProcess();
+        systemMachines.get(C).cutPower().run();
+        script.runFor(5 * LEASE_NANOS);
+        int executorIndex = script.cluster.getMachines().indexOf(systemMachines.get(C));
+        script.changeMembership(executorIndex, MembershipChange.newBuilder().setForceStart(true));
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(getLatestMap().getVersion()).isGreaterThan(SimulatedClock.START_WALL_MILLIS + 1_000_000);
+        Runnable restartMinority = otherMachines.getLast().killProcess();
+        restoreSystemMachines();
+        restartSkippedMachine.run();
+        majorityRestarts.forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+        var node = script.cluster.addMachine(A).createMember();
+        assertThat(script.changeMembership(
+                        executorIndex, MembershipChange.newBuilder().setAdd(node)))
+                .isNull();
+
+        restartMinority.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        List<ShardMap> shardMaps = new ArrayList<>();
+        systemMachines.get(C).runOnNode(running -> shardMaps.add(running.getShardMap()));
+        script.runUntil(() -> !shardMaps.isEmpty());
+        assertThat(shardMaps.getFirst().getMembersList())
+                .extracting(Member::getNodeName)
+                .contains(node.getNodeName());
     }
 
     private void replaceOtherNode(int site) {

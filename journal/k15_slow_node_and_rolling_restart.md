@@ -18,9 +18,6 @@ Three causes: skipped ticks did not count as late; a tick after a pause, with no
 The first fix missed the third, and passed the test only at 1,200 ms. Cost: one pause counts as up to five late ticks, which can delay a take-back by about 1.4 s.
 Test: `SheddingScenarioTest.nodeThatPausesRepeatedlySheds`. It failed before the fix with 8 pauses. That was then raised to 16, so that the leases end in the 500 ms case. It fails without the fix with 16 too.
 
-**Rolling restart: open** (`restarted_node_overloads_itself`). Two rolling restarts failed 709 and 475 requests with `OVERLOADED`, in 3 of 10 restarts, all at the restarted site, seconds after its node ran again.
-Both ran before the fix above, and with saturated cores. Cause, inferred from the code and the timeline: one take-back step is 400 requests a second, which is all of this load; the cold JVM cannot serve it; and a node sheds nothing in its first minute.
-Untried: a slower take-back, or shedding in the first minute. The second would prolong the wait of K22.
-Test, expected to fail: `SheddingScenarioTest.restartedNodeThatIsSlowUnderItsLoadKeepsSomeShardsShed`.
+**Rolling restart: fixed**, as [restarted_node_overloads_itself](restarted_node_overloads_itself.md).
 
 The runs shared eight cores with other work, on a machine with a load of 29 to 120. Each figure is one run.

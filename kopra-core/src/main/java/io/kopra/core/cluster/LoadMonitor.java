@@ -26,9 +26,15 @@ public final class LoadMonitor {
     /** A leader syncs while its entry travels, and reads need no sync, so a successor is faster only above this wait. */
     private static final long MAX_SYNC_WAIT_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Requests that wait for this long are queued behind more work than the event loop completes. */
+    private static final long BACKLOG_DELAY_NANOS = 4 * MAX_DELAY_NANOS;
+
     private static final int WINDOW_TICKS = 25;
     static final int MIN_SLOW_TICKS = 15;
     private static final int MAX_FAST_TICKS = 7;
+
+    /** Under half of the 5 s of overload after which the Java client fails requests by default. */
+    private static final int MIN_OVERLOADED_TICKS = 11;
 
     /** The most skipped ticks that count for one pause, so that three pauses are needed to make a node slow. */
     private static final int MAX_SKIPPED_TICKS = 4;
@@ -52,11 +58,17 @@ public final class LoadMonitor {
     private final LongSupplier syncWaitNanos;
     private final Map<Peer, PeerLoad> peerLoads = new HashMap<>();
     private final DelayCounter requestDelays = new DelayCounter(MAX_DELAY_NANOS);
+    private final DelayCounter backlogDelays = new DelayCounter(BACKLOG_DELAY_NANOS - 1);
     private final LoadReport.Builder ownReport = LoadReport.newBuilder();
     private final long startNanos;
 
     /** One bit for each tick of the window. The lowest is the latest. */
     private int lateTicks;
+
+    /** Likewise, for the ticks in which requests were backlogged or were refused for overload. */
+    private int overloadedTicks;
+
+    private long refusalCount;
 
     private long nextTickNanos = Long.MAX_VALUE;
     private int skippedTickCount;
@@ -100,6 +112,7 @@ public final class LoadMonitor {
     /** Records how long a batch of client requests has waited for the event loop. */
     public void recordRequestDelay(long delayNanos) {
         requestDelays.recordDelay(delayNanos);
+        backlogDelays.recordDelay(delayNanos);
     }
 
     public void handleReport(Peer peer, LoadReport report) {
@@ -124,7 +137,11 @@ public final class LoadMonitor {
 
     /** Returns how many of the latest {@code tickCount} ticks were late. */
     public int countLateTicks(int tickCount) {
-        return Integer.bitCount(lateTicks & ((1 << tickCount) - 1));
+        return countTicks(lateTicks, tickCount);
+    }
+
+    private static int countTicks(int tickBits, int tickCount) {
+        return Integer.bitCount(tickBits & ((1 << tickCount) - 1));
     }
 
     /** Returns whether the latest tick followed a pause of the event loop. */
@@ -153,12 +170,17 @@ public final class LoadMonitor {
                 || hasSkippedTicks()
                 || syncWaitNanos.getAsLong() > MAX_SYNC_WAIT_NANOS
                 || 2 * lateLinkCount > topology.getPeers().size();
+        long previousRefusalCount = refusalCount;
+        refusalCount = runtime.events().getCount(EventCounts.Event.OVERLOAD_REFUSALS);
+        boolean isOverloaded = backlogDelays.finishTick() || hasSkippedTicks() || refusalCount > previousRefusalCount;
         for (int index = 0; index <= skippedTickCount; index++) {
             lateTicks = (lateTicks << 1) | (isLate ? 1 : 0);
+            overloadedTicks = (overloadedTicks << 1) | (isOverloaded ? 1 : 0);
         }
         sampleRatesIfDue();
         return ownReport
                 .setLateTickCount(countLateTicks(WINDOW_TICKS))
+                .setIsOverloaded(countTicks(overloadedTicks, WINDOW_TICKS) >= MIN_OVERLOADED_TICKS)
                 .setIsStarting(runtime.getNowNanos() - startNanos
                         < 2 * WINDOW_TICKS * runtime.intervals().getTickNanos())
                 .build();

@@ -38,7 +38,10 @@ public final class ShardShedding {
     private static final int MIN_BACKOFF_LEASES = 10;
     private static final int MAX_BACKOFF_LEASES = 160;
 
-    /** For this long after its start, a slow node is taken to be compiling its code, for which it needs its load. */
+    /**
+     * For this long after its start, a slow node is taken to be compiling its code, for which it needs its load. A
+     * restarted node sheds nevertheless if it is overloaded, because its requests would fail.
+     */
     private static final int WARM_UP_LEASES = 30;
 
     private enum Phase {
@@ -53,6 +56,8 @@ public final class ShardShedding {
     private final LoadMonitor monitor;
     private final LeaseHolder leases;
     private final ShardTerms terms;
+    private final boolean isRestart;
+    private final long warmUpEndNanos;
 
     private Phase phase;
     private double shedFraction;
@@ -87,7 +92,9 @@ public final class ShardShedding {
         this.monitor = monitor;
         this.leases = leases;
         this.terms = terms;
-        earliestShedNanos =
+        this.isRestart = isRestart;
+        earliestShedNanos = runtime.getNowNanos();
+        warmUpEndNanos =
                 runtime.getNowNanos() + WARM_UP_LEASES * runtime.intervals().leaseNanos();
         phase = isRestart ? Phase.SHEDDING : Phase.SERVING;
         if (isRestart) {
@@ -178,7 +185,8 @@ public final class ShardShedding {
 
     /** A node whose load has just doubled is slow because of that load, or of the code that it compiles for it. */
     private void delaySheddingIfRateRose(int requestRate) {
-        if (phase != Phase.SERVING) {
+        // The load that a restarted node takes back is no rise.
+        if (phase != Phase.SERVING || (isRestart && isWarmingUp())) {
             smoothedRequestRate = Math.max(smoothedRequestRate, requestRate);
             return;
         }
@@ -249,9 +257,18 @@ public final class ShardShedding {
                 && topology.getPeers().stream()
                         .allMatch(peer ->
                                 peer.isSuspected() || peer.getLastHeartbeat().getStandbyShardCount() == 0)
-                && successors.stream()
-                        .allMatch(successor -> LoadMonitor.isFast(successor)
-                                && (phase == Phase.RESUMING || hasCapacity(successor, own)));
+                && successors.stream().allMatch(successor -> shouldShedTo(successor, own));
+    }
+
+    private boolean shouldShedTo(LoadReport successor, LoadReport own) {
+        if (isWarmingUp()) {
+            return isRestart && own.getIsOverloaded() && !successor.getIsOverloaded();
+        }
+        return LoadMonitor.isFast(successor) && (phase == Phase.RESUMING || hasCapacity(successor, own));
+    }
+
+    private boolean isWarmingUp() {
+        return runtime.getNowNanos() < warmUpEndNanos;
     }
 
     /** After a pause, this node also substitutes for healthy peers, because it has handled their replies late. */
@@ -284,7 +301,10 @@ public final class ShardShedding {
         lastSheddingNanos = nowNanos;
         int requestRate = own.getRequestsPerSecond() + findHighestRate(successors);
         slowSuccessorTickCount = successors.stream().anyMatch(LoadMonitor::isSlow) ? slowSuccessorTickCount + 1 : 0;
-        if (arePeersSlow()) {
+        // A node that has shed for overload while it warms up would be overloaded again, even if its peers are slow.
+        boolean mustStayShed =
+                isWarmingUp() && backoffNanos > 0 && successors.stream().noneMatch(LoadReport::getIsOverloaded);
+        if (arePeersSlow() && !mustStayShed) {
             phase = Phase.RESUMING;
         } else if (!hasRecovered()) {
             resumeNanos = Math.max(resumeNanos, nowNanos + backoffNanos);

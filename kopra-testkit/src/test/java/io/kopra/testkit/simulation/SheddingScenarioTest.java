@@ -11,7 +11,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Request;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -214,7 +213,6 @@ class SheddingScenarioTest {
 
     /** The Java client fails requests with OVERLOADED after half of their timeout, which is 5 s by default. */
     @Test
-    @KnownBug(name = "restarted_node_overloads_itself", failure = "the steps in which the late node shed no shard")
     void restartedNodeThatIsSlowUnderItsLoadKeepsSomeShardsShed() {
         Runnable restartNode = script.getMachine(A).cutPower();
         script.runFor(2 * LEASE_NANOS);
@@ -236,6 +234,45 @@ class SheddingScenarioTest {
         assertThat(lateStepCount)
                 .as("the steps in which the late node shed no shard")
                 .isLessThan(50);
+    }
+
+    @Test
+    void overloadedRestartedNodeShedsToPeersThatAreSlowButKeepUp() {
+        Runnable restartNode = script.getMachine(A).cutPower();
+        script.runFor(2 * LEASE_NANOS);
+        restartNode.run();
+        script.runFor(3 * LEASE_NANOS);
+
+        List<Integer> shedCounts = new ArrayList<>();
+        for (int step = 0; step < 150; step++) {
+            delayRequests(A);
+            for (int site : List.of(B, C, D, E)) {
+                script.getMachine(site).runOnNode(node -> node.recordRequestDelay(SECOND_NANOS / 20));
+            }
+            script.submit(SUCCESSOR, script.createRead(GROUP_ID));
+            script.runFor(SECOND_NANOS / 10);
+            shedCounts.add(countShedShards(A));
+        }
+
+        assertThat(shedCounts.subList(40, 150)).containsOnly(SHARD_COUNT);
+        assertThat(listSheddingCounts()).containsExactly(1L, 0L, 0L, 0L, 0L);
+    }
+
+    @Test
+    void restartedNodeThatIsSlowButKeepsUpShedsNothingWhileItWarmsUp() {
+        Runnable restartNode = script.getMachine(A).cutPower();
+        script.runFor(2 * LEASE_NANOS);
+        restartNode.run();
+        script.runFor(3 * LEASE_NANOS);
+
+        for (int step = 0; step < 150; step++) {
+            script.getMachine(A).runOnNode(node -> node.recordRequestDelay(SECOND_NANOS / 20));
+            script.submit(SUCCESSOR, script.createRead(GROUP_ID));
+            script.runFor(SECOND_NANOS / 10);
+        }
+
+        assertThat(script.getMachine(A).getStatus().getShedShardCount()).isZero();
+        assertThat(listSheddingCounts()).containsOnly(0L);
     }
 
     @Test

@@ -21,9 +21,12 @@ No single source knows the lost offset in every case, so there are two.
   surviving log, also with a lagging replica's rows.
 
 One case is left: every survivor missed the restore, and its `min_position` was over 2 × 10^13 above the time of the recovery. That takes a backup of a cluster
-that was itself recovered in the last eight months, or a `min_position` that a program chose. Closing it would take a change of the shard map for each
-restored group, which a caller without an admin certificate may not make.
-Nothing less can: the survivors' state is the same for every `min_position` up to 2^53, and a restore must commit with a majority. The lost positions are refused.
+that was itself recovered in the last eight months, or a `min_position` that a program chose. The lost positions are refused.
+
+No rule closes it. A restore must commit while a minority of the sites is cut off, and a recovery must work with only that minority. Its state, the shard map included, is then the same
+for every `min_position` up to 2^53, so it would have to jump above 2^53 each time, where JSON numbers are not exact. Recording each restore in the shard map was first thought to be enough, but the
+survivors miss that map too. Only a restore that waits for every site would do, and it would stop with one site down.
+
 `PositionScenarioTest.recoveryPassesARestoreFarAboveTheTimeThatNoSurvivorKnows` shows the case, and is expected to fail.
 
 Rejected: adding the time to the offset, instead of raising the offset to it. Clusters start at the time, so the fourth recovery would pass 2^53.

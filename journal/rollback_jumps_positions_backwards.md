@@ -31,15 +31,33 @@ such a step every few seconds. The premise held only while one offset was added 
 
 ## Cost
 
-Positions after a reboot or a forced start jump by millions or more, not always by 10^12. A jump trusts a clock that is plausible. If that has measured far too little, the group still moves by half of the jump, at least 10^6.
-So a position is reused only if the clock is wrong by almost exactly the time since the last jump, and one group has also lost over a million commits.
+Positions after a reboot or a forced start jump by millions or more, not always by 10^12. A jump trusts a clock that is plausible, so [a wrong one can reuse positions](rollback_with_repeated_clock_reuses_positions.md).
 
 ## What cannot be fixed
 
-A rollback of all disks past a `node recover`, or past a restore from another cluster, can still give lower positions. The lost ones are refused as beyond the log.
+A rollback of all disks past a `node recover`, a restore from another cluster, or the large jump for a wrong clock can still give lower positions. The lost ones are refused as beyond the log.
 
-After that rollback, the new offset is a function `f` of the copy and the time alone. Release 0.2.0 promises that each of those two commands jumps by 10^12, and they can follow each other within a minute. To pass them,
-`f` must grow by 10^12 a minute, also in the history in which nothing was lost. It would reach 2^53 in five days. And one restore may name any `min_position` up to 2^53, which no `f` below that passes.
+A start from a copy cannot be told from a reboot that has lost nothing: the disks and the time are the same, and nothing else survives. So both get the same offset `f(copy, time)`.
+
+| To pass | `f` must be | Contradiction |
+|---|---|---|
+| One lost restore | Above its `min_position` | That may be any value up to 2^53. So every reboot would end above 2^53, where JSON numbers are not exact |
+| One lost recovery | Over 10^12 above the copy's offset, since release 0.2.0 promises that jump | Every reboot would add 10^12, and about 7,000 would reach 2^53. That was the first attempt's fault |
+| Any number of lost recoveries | Growing by 10^12 in the minute that one takes | A reboot after five days would end above 2^53 |
+
+The first row holds for any design that keeps `min_position` and exact JSON numbers. The others rest on the promised size of a recovery's jump. Without that promise a recovery could jump to the time, as a reboot does.
+It would then not pass [a restore that its survivors missed](recover_moves_position_backwards.md), and would rely on the clock when commits are certainly lost. That is worse.
+
+A second review tried to evade the argument:
+
+- Reboots go to a fixed level above the time, and so above a first recovery. Every rebooted cluster's backups are then at that level too, a recovery must go above it, and the contradiction returns.
+- The disk proof keeps the highest offset. It is lost in a reboot, which the manual requires after a restore of the disk.
+
+## The range of positions
+
+A recovery adds 2 × 10^13, so about 350 recoveries of one shard pass 2^53. That needs as many losses of a majority, each confirmed by an operator. Positions are 64-bit integers in the protocol, on disk and in the clients,
+so their order still holds, until about 460,000 recoveries. Only a JSON parser with floating-point numbers rounds them, and a restore from that cluster into another starts at the time.
+A smaller step for later recoveries was rejected: it would no longer pass a restore of the cluster that the survivors missed. `MapEditorTest.recoveriesKeepRaisingTheOffsetAboveTheExactRange` checks the order of the offsets.
 
 ## Tests
 

@@ -32,6 +32,27 @@ class MapEditorTest {
     }
 
     @Test
+    @KnownBug(name = "rollback_with_repeated_clock_reuses_positions", failure = "the offset after the restore")
+    void twoJumpsFromOneRestoredMapDifferIfTheClockRepeatsASecond() {
+        assertThat(computeOffsetAfterJump(WALL_MILLIS + 500))
+                .as("the offset after the restore")
+                .isNotEqualTo(computeOffsetAfterJump(WALL_MILLIS));
+    }
+
+    @Test
+    void recoveriesKeepRaisingTheOffsetAboveTheExactRange() {
+        ShardMap shardMap = SHARD_MAP;
+        for (int recoveryCount = 0; recoveryCount < 1_000; recoveryCount++) {
+            MapEditor editor = new MapEditor(shardMap);
+            editor.startRecovery(1, WALL_MILLIS + recoveryCount * 60_000L);
+            assertThat(computeOffset(editor.buildMap())).isGreaterThan(computeOffset(shardMap) + Positions.MIN_JUMP);
+            shardMap = editor.buildMap();
+        }
+
+        assertThat(computeOffset(shardMap)).isGreaterThan(Positions.MAX_MIN_POSITION);
+    }
+
+    @Test
     void jumpPassesOneLostJumpAfterAnyTime() {
         ShardMap newMap = SHARD_MAP.toBuilder()
                 .setPositionOffset(Positions.chooseInitialOffset(WALL_MILLIS))

@@ -307,8 +307,12 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         }
     }
 
-    private void markDamaged(long packId, ByteString markerContent) {
-        store.putObject(formatNumberedName(DAMAGED, packId), markerContent);
+    /** A read error's marker can be cleared, so it must not replace one for damage. */
+    private synchronized void markDamaged(long packId, ByteString markerContent) {
+        String markerName = formatNumberedName(DAMAGED, packId);
+        if (markerContent.equals(MARKER_CONTENT) || store.readObject(markerName) == null) {
+            store.putObject(markerName, markerContent);
+        }
     }
 
     void putMarker(String name) {

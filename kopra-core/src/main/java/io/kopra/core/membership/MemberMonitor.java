@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 /** The controller's view of all members. It probes them, since most are not its peers and send it no heartbeats. */
 final class MemberMonitor {
     /** The most lease durations between two probes of a settled cluster. */
-    private static final int IDLE_PROBE_LEASES = 15;
+    static final int IDLE_PROBE_LEASES = 15;
 
     private static final int LIVE_LEASES = 1;
 

@@ -74,6 +74,9 @@ public final class Membership {
     /** Null unless this node has yet to verify its disk. */
     private @Nullable Resync resync;
 
+    /** When this node last had a probe from a controller, or sent a notice for lack of one. */
+    private long lastContactNanos;
+
     /** {@code maxLeaseNanos} returns the longest duration of a lease that may still be in use. */
     public Membership(
             NodeRuntime runtime,
@@ -96,6 +99,7 @@ public final class Membership {
         this.messenger = messenger;
         this.batches = batches;
         this.terms = terms;
+        lastContactNanos = runtime.getNowNanos();
         MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
         copier = new ShardCopier(
@@ -161,9 +165,20 @@ public final class Membership {
             controller.runTick();
             fallbackProposer.runTick();
             cleaner.dropReleasedShards();
+            sendNoticeIfUnprobed();
         }
         copier.advanceCopies();
         source.expireStreams();
+    }
+
+    /** After a rollback of the system shard, its voters may have a map that names none of the nodes with the later one. */
+    private void sendNoticeIfUnprobed() {
+        long timeoutNanos =
+                (MemberMonitor.IDLE_PROBE_LEASES + 1) * runtime.intervals().leaseNanos();
+        if (runtime.getNowNanos() - lastContactNanos >= timeoutNanos) {
+            lastContactNanos = runtime.getNowNanos();
+            sendToSystemMembers(MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()));
+        }
     }
 
     /** Called after the node has switched to a new map. {@code previousPeers} may wait for its leases to end. */
@@ -260,6 +275,7 @@ public final class Membership {
     }
 
     private void answerProbe(int senderId, Function<MemberReport, MembershipMessage.Builder> createAnswer) {
+        lastContactNanos = runtime.getNowNanos();
         if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(runtime.isDiskFull())

@@ -1,0 +1,79 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The voters of the system shard are restored from copies, while nodes that joined later keep running with no requests. */
+class RestoredMapScenarioTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void restoredVotersLearnOfTheLaterMap(int replacedSiteCount) {
+        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        // The safety checks would report the maps that the rollback loses.
+        script.cluster.removeObserver(script.testbed.checker());
+        List<Machine> systemMachines = Stream.of(A, B, C)
+                .map(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
+                .toList();
+        List<MachineData.Backup> backups = systemMachines.stream()
+                .map(machine -> machine.getData().createBackup())
+                .toList();
+        List<String> newNames = IntStream.range(0, replacedSiteCount)
+                .mapToObj(site -> replaceOtherNode(script, site, systemMachines.get(site)))
+                .toList();
+        script.runFor(5 * LEASE_NANOS);
+
+        IntStream.range(0, systemMachines.size())
+                .mapToObj(site -> systemMachines.get(site).getData().restoreBackup(backups.get(site), false))
+                .toList()
+                .forEach(Runnable::run);
+        script.runFor((replacedSiteCount == 3 ? 40 : 5) * LEASE_NANOS);
+
+        List<ShardMap> shardMaps = new ArrayList<>();
+        systemMachines.forEach(machine -> machine.runOnNode(node -> shardMaps.add(node.getShardMap())));
+        script.runUntil(() -> shardMaps.size() == systemMachines.size());
+        assertThat(shardMaps)
+                .allSatisfy(shardMap -> assertThat(shardMap.getMembersList())
+                        .map(Member::getNodeName)
+                        .containsAll(newNames));
+    }
+
+    /** Replaces and stops the node beside {@code systemMachine}, and returns the name of the new one. */
+    private static String replaceOtherNode(ScriptedCluster script, int site, Machine systemMachine) {
+        Machine replaced = script.cluster.getMachines(List.of(site)).stream()
+                .filter(machine -> !machine.equals(systemMachine))
+                .findFirst()
+                .orElseThrow();
+        replaced.getData().allowLossReport();
+        Member node = script.cluster.addMachine(site).createMember();
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder()
+                .setNodeName(Objects.requireNonNull(replaced.getStatus()).getNodeName())
+                .setNewNodeName(node.getNodeName())
+                .setNewAddress(node.getAddress());
+        assertThat(script.changeMembership(script.cluster.getMachines().indexOf(systemMachine), change))
+                .isNull();
+        script.awaitSettledMembers();
+        replaced.killProcess();
+        return node.getNodeName();
+    }
+}

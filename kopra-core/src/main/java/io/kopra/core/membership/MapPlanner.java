@@ -8,6 +8,8 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -159,12 +161,43 @@ final class MapPlanner {
         return hasMajorityWithout(memberIds, _ -> true, observations::isLive);
     }
 
-    /** Like {@link #canRebuildWithout}, for only the shards that {@code forced} stores. */
+    /**
+     * Like {@link #canRebuildWithout}, for only the shards that {@code forced} stores. The members must not be left to wait for
+     * the rebuild of an abandoned member that waits for theirs.
+     */
     private boolean canServeWithout(Set<Integer> memberIds, Member forced) {
-        return hasMajorityWithout(
-                memberIds,
-                shard -> ShardRecords.isStoredBy(shard, forced.getSite(), forced.getMemberId()),
-                observations::isLive);
+        Predicate<Shard> isForcedShard =
+                shard -> ShardRecords.isStoredBy(shard, forced.getSite(), forced.getMemberId());
+        return hasMajorityWithout(memberIds, isForcedShard, observations::isLive)
+                && (canRebuildWithout(memberIds) || canRebuildInTurn(abandonMembers(memberIds, forced), memberIds));
+    }
+
+    /** Returns whether {@code memberIds} could be rebuilt if all nodes ran, after any other abandoned members that they need. */
+    private static boolean canRebuildInTurn(ShardMap shardMap, Set<Integer> memberIds) {
+        Set<Integer> waitingIds = shardMap.getMembersList().stream()
+                .filter(Member::getIsAbandoned)
+                .map(Member::getMemberId)
+                .collect(Collectors.toCollection(HashSet::new));
+        while (true) {
+            List<Integer> rebuiltIds = waitingIds.stream()
+                    .filter(id -> shardMap.getShardsList().stream()
+                            .filter(shard -> ShardRecords.streamSourceIds(shard).anyMatch(sourceId -> sourceId == id))
+                            .allMatch(shard -> shard.getMemberIdsCount() - 1 - countVacantJoins(shard, waitingIds)
+                                    >= ShardRecords.getMajority(shard)))
+                    .toList();
+            if (rebuiltIds.isEmpty()) {
+                return Collections.disjoint(waitingIds, memberIds);
+            }
+            rebuiltIds.forEach(waitingIds::remove);
+        }
+    }
+
+    private static long countVacantJoins(Shard shard, Set<Integer> memberIds) {
+        return shard.getJoinsList().stream()
+                .filter(join -> join.getFormerMemberId() == ShardRecords.NO_MEMBER
+                        && join.getIsVacant()
+                        && memberIds.contains(shard.getMemberIds(join.getSite())))
+                .count();
     }
 
     private boolean hasMajorityWithout(

@@ -145,12 +145,12 @@ final class OperatorChanges {
         }
     }
 
-    /** While a shard moves, its other voters must form a majority. */
+    /** While a shard moves, its other voters must form a majority. The move waits for one in another site to finish. */
     private void requireMajorityWithout(Member member) {
         for (int index = 0; index < shardMap.getShardsCount(); index++) {
             Shard shard = shardMap.getShards(index);
             int remainingCount =
-                    ShardRecords.countVoters(shard, id -> id != member.getMemberId() && !downIds.contains(id));
+                    ShardRecords.countSources(shard, id -> id != member.getMemberId() && !downIds.contains(id));
             if (ShardRecords.getVoterId(shard, member.getSite()) == member.getMemberId()
                     && remainingCount < ShardRecords.getMajority(shard)) {
                 throw createRefusal(

@@ -10,6 +10,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.BatchWriter;
@@ -77,8 +78,9 @@ final class Inspector {
             VoterSet voters = topology.findVoters(shard);
             if (voters != null) {
                 status.setShardCount(status.getShardCount() + 1);
-                status.setJoiningShardCount(
-                        status.getJoiningShardCount() + (voters.isVoting(topology.getSite()) ? 0 : 1));
+                long joinEpoch =
+                        ShardRecords.getJoinEpoch(voters.getRecord(), topology.getSite(), topology.getMemberId());
+                status.setJoiningShardCount(status.getJoiningShardCount() + (joinEpoch == 0 ? 0 : 1));
             }
         }
         for (Peer peer : topology.getPeers()) {

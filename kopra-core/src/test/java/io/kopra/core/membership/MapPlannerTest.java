@@ -15,7 +15,6 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MemberReport;
-import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,8 +53,7 @@ class MapPlannerTest {
     }
 
     @Test
-    @KnownBug(name = "abandoned_members_never_rebuilt", failure = "the abandoned members after all nodes returned")
-    void rebuildsTwoAbandonedMembersThatAreSourcesOfEachOthersShards() {
+    void abandonsNoTwoMembersThatAreSourcesOfEachOthersShards() {
         shardMap = ShardMaps.createShardMap(
                 "test",
                 createMap(3, 1, 64).getSitesList(),
@@ -73,7 +71,10 @@ class MapPlannerTest {
                 .toList();
         downIds.add(forcedMembers.getLast().getMemberId());
         abandonSkippedMember(forcedMembers.getFirst(), getMember("b0"));
-        abandonSkippedMember(forcedMembers.getLast(), getMember("c0"));
+        downIds.add(getMember("c0").getMemberId());
+        skippedIds.put(forcedMembers.getLast().getMemberId(), List.copyOf(downIds));
+        planOnce(Map.of());
+        downIds.clear();
 
         for (int round = 0; round < 100; round++) {
             planOnce(shardMap.getMembersList().stream()
@@ -156,6 +157,22 @@ class MapPlannerTest {
         settleMap();
         assertThat(joinCount).isEqualTo(32);
         assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("a1", "new");
+    }
+
+    @Test
+    void changeIsAcceptedWhileAShardMovesInAnotherSiteAndWaitsForThatMove() {
+        shardMap = createMap(3, 2, 64);
+        applyChange(MembershipChange.newBuilder().setDrain("b0"));
+        planOnce(Map.of());
+        assertThat(joinCount).isPositive();
+
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+
+        for (int round = 0; round < 100; round++) {
+            planOnce(Map.of());
+            assertThat(shardMap.getShardsList()).allMatch(shard -> shard.getJoinsCount() <= 1);
+        }
+        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
     }
 
     @Test

@@ -137,6 +137,11 @@ public final class ClusterClocks {
         clocksByMemberId.keySet().removeIf(memberId -> topology.findMember(memberId) == null);
     }
 
+    /** Forgets the member's clock, so that a run with a lower incarnation can be followed. */
+    public void discardClock(int memberId) {
+        clocksByMemberId.remove(memberId);
+    }
+
     private MemberClock getClock(int memberId) {
         MemberClock clock = clocksByMemberId.get(memberId);
         if (clock == null) {

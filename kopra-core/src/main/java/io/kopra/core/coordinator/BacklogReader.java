@@ -157,6 +157,9 @@ public final class BacklogReader {
     }
 
     private void advanceCursor(Source source) {
+        if (!source.equals(sources.get(source.memberId))) {
+            return;
+        }
         while (!source.pages.isEmpty() && source.pages.element().unmarkedCount == 0) {
             source.processedCursor = source.pages.remove().cursor;
             peerRecords.advanceBacklogCursor(source.memberId, source.processedCursor);
@@ -177,6 +180,11 @@ public final class BacklogReader {
             count += source.changes.size() + (hasMorePages ? Math.max(1, source.remainingCount) : 0);
         }
         return count;
+    }
+
+    void discardSource(int memberId) {
+        sources.remove(memberId);
+        readySources.removeIf(source -> source.memberId == memberId);
     }
 
     private Source getSource(Peer peer) {

@@ -71,7 +71,7 @@ public final class LeaseHolder {
         int unprocessedCount;
     }
 
-    private record UnfinishedList(Peer peer, int roundTripMicros, LeaseReply reply, int nextIndex) {}
+    private record UnfinishedList(Peer peer, Grantor grantor, int roundTripMicros, LeaseReply reply, int nextIndex) {}
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -272,7 +272,7 @@ public final class LeaseHolder {
         grantor.pendingGrantedPeerNanos = clocks.convertToPeerTime(frame, reply.getGrantedNanos());
         grantor.unprocessedCount = 1;
         boolean isStepScheduled = !unfinishedLists.isEmpty();
-        processStep(new UnfinishedList(peer, peer.getRoundTripMicros(), reply, 0));
+        processStep(new UnfinishedList(peer, grantor, peer.getRoundTripMicros(), reply, 0));
         if (!isStepScheduled && !unfinishedLists.isEmpty()) {
             runtime.timers().scheduleAfter(runtime.intervals().getStepNanos(), this::resumeLists);
         }
@@ -287,7 +287,7 @@ public final class LeaseHolder {
     }
 
     private void processStep(UnfinishedList list) {
-        Grantor grantor = getGrantor(list.peer());
+        Grantor grantor = list.grantor();
         LeaseReply reply = list.reply();
         List<ListedChange> changes = reply.getChanges().getChangesList();
         int maxIndex = Math.min(changes.size(), list.nextIndex() + getStepLimit(reply));
@@ -315,7 +315,7 @@ public final class LeaseHolder {
         if (endIndex == changes.size()) {
             finishChange(list.peer(), grantor, reply);
         } else {
-            unfinishedLists.add(new UnfinishedList(list.peer(), list.roundTripMicros(), reply, endIndex));
+            unfinishedLists.add(new UnfinishedList(list.peer(), grantor, list.roundTripMicros(), reply, endIndex));
         }
     }
 
@@ -327,7 +327,7 @@ public final class LeaseHolder {
     }
 
     private void finishChange(Peer peer, Grantor grantor, LeaseReply reply) {
-        if (--grantor.unprocessedCount > 0) {
+        if (--grantor.unprocessedCount > 0 || !grantor.equals(grantors.get(peer.getMemberId()))) {
             return;
         }
         grantor.cursor = Math.max(grantor.cursor, reply.getCursor());
@@ -361,6 +361,12 @@ public final class LeaseHolder {
         return topology.getPeers().stream()
                 .mapToLong(peer -> getGrantor(peer).grantNanos)
                 .allMatch(grantNanos -> grantNanos > 0 && grantNanos <= maxGrantNanos);
+    }
+
+    /** Drops the member's grant and cursors, so that its change lists are read from their start. */
+    public void discardGrantor(int memberId) {
+        grantors.remove(memberId);
+        backlog.discardSource(memberId);
     }
 
     private Grantor getGrantor(Peer peer) {

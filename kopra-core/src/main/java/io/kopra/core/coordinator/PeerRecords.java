@@ -18,6 +18,7 @@ public final class PeerRecords {
     private final Map<Integer, PeerRecord.Builder> records = new TreeMap<>();
     private Map<Integer, PeerRecord> durableRecords = new HashMap<>();
     private boolean isChanged;
+    private int discardCount;
 
     public PeerRecords(BatchWriter batches, Topology topology, NodeRecord nodeRecord) {
         this.batches = batches;
@@ -116,6 +117,14 @@ public final class PeerRecords {
         saveChanges();
     }
 
+    /** Forgets the member's progress and this node's cursors in its change lists. */
+    public void discardRecord(int memberId) {
+        records.remove(memberId);
+        durableRecords.remove(memberId);
+        discardCount++;
+        isChanged = true;
+    }
+
     /** Saves this node's record without the baseline of its resync, which is complete. */
     public void deleteResyncBaseline() {
         identity = identity.toBuilder().clearResyncBaseline().build();
@@ -169,7 +178,12 @@ public final class PeerRecords {
             savedRecords.put(memberId, saved);
         });
         batches.saveNodeRecord(nodeRecord.build());
-        batches.runAfterLazySync(() -> durableRecords = savedRecords);
+        int savedDiscardCount = discardCount;
+        batches.runAfterLazySync(() -> {
+            if (savedDiscardCount == discardCount) {
+                durableRecords = savedRecords;
+            }
+        });
     }
 
     private PeerRecord.Builder getBuilder(int memberId) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,39 @@ public final class ShardRecords {
     public static boolean isAbandoned(ShardMap shardMap, int memberId) {
         Member member = findMemberById(shardMap, memberId);
         return member == null || member.getIsAbandoned();
+    }
+
+    /**
+     * Returns whether a member's report of a loss on the disk of {@code own} may concern only a history that an operator has
+     * given up. An abandoned member discards such records when it adopts a map; see {@link #listUnrelatedMemberIds}.
+     */
+    public static boolean isLossReportIgnored(ShardMap shardMap, NodeRecord own, int senderId, long senderMapVersion) {
+        return isAbandoned(shardMap, senderId)
+                && (senderMapVersion < shardMap.getVersion()
+                        || shardMap.getShardsList().stream()
+                                .filter(shard -> isStoredBy(shard, own.getSite(), own.getMemberId()))
+                                .flatMapToInt(ShardRecords::streamSourceIds)
+                                .noneMatch(memberId -> memberId == senderId));
+    }
+
+    /**
+     * If {@code next} abandons {@code own}, returns the members that had no votes in any shard in which it keeps its own. Its
+     * records of those protect no commit, and may describe a history that a forced start has given up.
+     */
+    public static List<Integer> listUnrelatedMemberIds(ShardMap previous, ShardMap next, NodeRecord own) {
+        if (!isAbandoned(next, own.getMemberId())) {
+            return List.of();
+        }
+        Set<Integer> relatedIds = IntStream.range(0, next.getShardsCount())
+                .filter(index -> getSourceId(previous.getShards(index), own.getSite()) == own.getMemberId()
+                        && getSourceId(next.getShards(index), own.getSite()) == own.getMemberId())
+                .flatMap(index -> streamSourceIds(previous.getShards(index)))
+                .boxed()
+                .collect(Collectors.toSet());
+        return next.getMembersList().stream()
+                .map(Member::getMemberId)
+                .filter(memberId -> memberId != own.getMemberId() && !relatedIds.contains(memberId))
+                .toList();
     }
 
     /** Returns whether no data of member {@code skippedId} counts in any shard that {@code forced} stores. */

@@ -22,6 +22,7 @@ import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.model.ProvisionalMaps;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
@@ -418,8 +419,13 @@ final class RunningNode implements Membership.Host {
                 case HEARTBEAT -> detector.handleHeartbeat(peer, message.getHeartbeat(), frame);
                 case HEARTBEAT_REPLY -> detector.handleHeartbeatReply(peer, message.getHeartbeatReply());
                 case LOAD_REPORT -> roles.loadMonitor.handleReport(peer, message.getLoadReport());
-                case LEASE_REQUEST ->
-                    roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
+                case LEASE_REQUEST -> {
+                    // Under an older map, an abandoned member's cursors may be in a history that this disk lacks.
+                    if (!sender.getIsAbandoned()
+                            || frame.getShardMapVersion() == getShardMap().getVersion()) {
+                        roles.grantor.handleRequest(peer, frame.getSenderIncarnation(), message.getLeaseRequest());
+                    }
+                }
                 case LEASE_REPLY -> roles.leases.handleReply(peer, message.getLeaseReply(), frame);
                 case CLOCK_PROBE -> clocks.handleProbe(peer, message.getClockProbe());
                 case CLOCK_PROBE_REPLY -> clocks.handleProbeReply(frame, message.getClockProbeReply());
@@ -446,10 +452,22 @@ final class RunningNode implements Membership.Host {
         jumpRequester.checkNextMap(shardMap);
         topology.adoptShardMap(shardMap, runtime.getNowNanos());
         batches.saveShardMap(shardMap);
+        discardPeerState(ShardRecords.listUnrelatedMemberIds(previous, shardMap, nodeRecord));
         roles.grantor.handleNewMap(previous);
         clocks.removeFormerMembers();
         membership.handleNewMap(previousPeers);
         jumpRequester.advanceRequest();
+    }
+
+    /** The records are saved in the batch of the map that invalidates them. */
+    private void discardPeerState(List<Integer> memberIds) {
+        for (int memberId : memberIds) {
+            peerRecords.discardRecord(memberId);
+            rollbackGuard.challengeMember(memberId);
+            roles.leases.discardGrantor(memberId);
+            clocks.discardClock(memberId);
+        }
+        peerRecords.saveChanges();
     }
 
     /** Returns when the next frame or batch is due. */

@@ -7,12 +7,12 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forced starts of nodes that have lost their disk proofs, but no data. */
@@ -130,21 +131,103 @@ class ForcedStartScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "abandoned_member_loss_reports_ignored", failure = "It has no answer from [b1]")
     void restoredNodeIsRebuiltIfOnlyAnAbandonedMemberReportsItsLoss() {
         ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        Machine neighbor = findMachineInC(script, false);
+        int neighborId = getStatus(neighbor).getMemberId();
+        BlockedStart start = forceStartWithRestoredNeighborDown(script, 0, false);
+
+        start.restartNeighbor().run();
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(getStatus(neighbor).getWaitingReason()).isEmpty();
+        assertThat(getStatus(neighbor).getMemberId()).isGreaterThan(neighborId);
+        assertThat(script.readCount(start.groupId(), C)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "3, false", "3, true"})
+    void forcedNodeCopiesShardsFromTheMemberThatItHasAbandoned(int lostRestartCount, boolean restartsSkipped) {
+        ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        String neighborName = getStatus(findMachineInC(script, false)).getNodeName();
+        BlockedStart start = forceStartWithRestoredNeighborDown(script, lostRestartCount, restartsSkipped);
+        int forcedId = getStatus(start.forced()).getMemberId();
+
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDecommission(neighborName)))
+                .isNull();
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(getStatus(start.forced()).getJoiningShardCount()).isZero();
+        assertThat(getStatus(start.forced()).getMemberId()).isEqualTo(forcedId);
+        assertThat(getStatus(script.getMachine(B)).getMemberId()).isGreaterThan(4);
+        script.getMachine(A).killProcess();
+        assertThat(script.readCount(start.groupId(), C)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondForcedStartLeavesNoAbandonedMembersThatWaitForEachOther(boolean isSkippedDiskLost) {
+        ScriptedCluster script = startCluster(List.of(3, 1, 1));
+        Machine systemVoter = script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, A);
+        List<Machine> forced = script.cluster.getMachines(List.of(A)).stream()
+                .filter(machine -> !machine.equals(systemVoter))
+                .toList();
+        Machine firstSkipped = script.cluster.getMachines(List.of(B)).getFirst();
+        Machine secondSkipped = script.cluster.getMachines(List.of(C)).getFirst();
+        int secondSkippedId = getStatus(secondSkipped).getMemberId();
+        List<String> groupIds = ScriptedCluster.listGroupIds(16);
+        script.createGroups(groupIds);
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(LEASE_NANOS);
+        Stream.of(forced.getLast(), firstSkipped, secondSkipped)
+                .forEach(machine -> machine.getData().allowLossReport());
+        Runnable restartSecondForced = forced.getLast().cutPower();
+        Runnable restartFirstSkipped = firstSkipped.killProcess();
+        forceStartAfterReboot(script, List.of(forced.getFirst()));
+        script.runFor(5 * LEASE_NANOS);
+        restartFirstSkipped.run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(getStatus(firstSkipped).getJoiningShardCount()).isZero();
+        Runnable restartSecondSkipped = secondSkipped.killProcess();
+        restartSecondForced.run();
+        forceStartAfterReboot(script, List.of(forced.getLast()));
+        script.runFor(5 * LEASE_NANOS);
+
+        if (isSkippedDiskLost) {
+            LostMembers.Builder lost = LostMembers.newBuilder().addMemberIds(secondSkippedId);
+            assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareLost(lost)))
+                    .isNull();
+            script.runFor(5 * LEASE_NANOS);
+            assertThat(getStatus(forced.getLast()).getWaitingReason()).isEmpty();
+        }
+        restartSecondSkipped.run();
+        script.runFor(30 * LEASE_NANOS);
+
+        assertThat(getStatus(firstSkipped).getMemberId())
+                .as("the member id of the first skipped node")
+                .isGreaterThan(5);
+        script.awaitSettledMembers();
+        assertThat(groupIds).map(groupId -> script.readCount(groupId, B)).containsOnly(1L);
+    }
+
+    /** Restores both nodes of site C, whose later votes only B has seen, and forces one. The result's group is the other's. */
+    private static BlockedStart forceStartWithRestoredNeighborDown(
+            ScriptedCluster script, int lostRestartCount, boolean restartsSkipped) {
         Machine forced = findMachineInC(script, true);
         Machine neighbor = findMachineInC(script, false);
         String forcedGroupId = findGroupId(script, forced);
         String otherGroupId = findGroupId(script, neighbor);
         script.createGroups(List.of(forcedGroupId, otherGroupId));
-        int neighborId = getStatus(neighbor).getMemberId();
         // The safety checks would report the commits that the restored disks lose.
         script.cluster.removeObserver(script.testbed.checker());
         Runnable reconnectA = script.isolateSites(A);
         script.runFor(2 * LEASE_NANOS);
         MachineData.Backup forcedBackup = forced.getData().createBackup();
         MachineData.Backup neighborBackup = neighbor.getData().createBackup();
+        for (int index = 0; index < lostRestartCount; index++) {
+            forced.killProcess().run();
+            script.runFor(3 * LEASE_NANOS);
+        }
         script.commitWrites(B, List.of(forcedGroupId, otherGroupId), 3);
         script.runFor(LEASE_NANOS);
         Runnable restartNeighbor = neighbor.getData().restoreBackup(neighborBackup, false);
@@ -155,16 +238,13 @@ class ForcedStartScenarioTest {
         restartForced.run();
         forceStartAfterReboot(script, List.of(forced));
         script.commitWrites(A, List.of(forcedGroupId), 1);
+        if (restartsSkipped) {
+            script.getMachine(B).killProcess().run();
+        }
         reconnectB.run();
         script.runFor(5 * LEASE_NANOS);
         script.getMachine(B).getData().allowLossReport();
-
-        restartNeighbor.run();
-        script.runFor(20 * LEASE_NANOS);
-
-        assertThat(getStatus(neighbor).getWaitingReason()).isEmpty();
-        assertThat(getStatus(neighbor).getMemberId()).isGreaterThan(neighborId);
-        assertThat(script.readCount(otherGroupId, C)).isEqualTo(3);
+        return new BlockedStart(forced, otherGroupId, restartNeighbor);
     }
 
     private static Machine findMachineInC(ScriptedCluster script, boolean storesSystemShard) {

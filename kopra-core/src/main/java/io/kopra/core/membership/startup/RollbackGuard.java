@@ -73,6 +73,11 @@ public final class RollbackGuard {
         sendHandshake(peerId, Handshake.newBuilder().setConfirmedProgress(report));
     }
 
+    /** Ignores the member until a live process confirms an empty record, so that no delayed frame restores a discarded one. */
+    public void challengeMember(int memberId) {
+        challengesByMemberId.put(memberId, new Challenge(0, Runs.drawToken(runtime)));
+    }
+
     public void handleHandshake(Frame frame, Handshake handshake) {
         switch (handshake.getKindCase()) {
             case PROGRESS_QUERY -> handleQuery(frame, handshake.getProgressQuery());
@@ -103,7 +108,8 @@ public final class RollbackGuard {
         if (loss != null) {
             // Once a forced node votes, a map decides which side is rebuilt. Otherwise both could be.
             boolean isAbandoned = (topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId()))
-                    || ShardRecords.isAbandoned(topology.getShardMap(), frame.getSenderMemberId());
+                    || ShardRecords.isLossReportIgnored(
+                            topology.getShardMap(), nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion());
             if (!isAbandoned && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
                 reportLoss(loss);
             }

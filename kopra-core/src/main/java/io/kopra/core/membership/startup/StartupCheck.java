@@ -47,7 +47,6 @@ public final class StartupCheck {
     private static final int FAST_QUERY_COUNT = 50;
 
     private final NodeRuntime runtime;
-    private final NodeRecord nodeRecord;
     private final ShardMap diskShardMap;
     private final Map<Integer, Long> copiedJoinEpochs;
     private final long lastSequence;
@@ -62,6 +61,7 @@ public final class StartupCheck {
     /** The members without which this node was forced to start. They may hold a history that it does not. */
     private final Set<Integer> abandonedIds = new TreeSet<>();
 
+    private NodeRecord nodeRecord;
     private ShardMap shardMap;
     private Set<Shard> storedShards = Set.of();
 
@@ -286,7 +286,9 @@ public final class StartupCheck {
 
     private void handleReport(Frame frame, ProgressReport report) {
         String loss = Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress());
-        if (loss == null || !ShardRecords.isAbandoned(shardMap, frame.getSenderMemberId())) {
+        if (loss == null
+                || !ShardRecords.isLossReportIgnored(
+                        shardMap, nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion())) {
             reportLossIfAny(loss);
             addReport(frame, report);
             passIfComplete();
@@ -322,7 +324,20 @@ public final class StartupCheck {
             isFinished = true;
             stopQueries();
             Runs.reportLossInMap(runtime, nodeRecord, previous, newShardMap, loss);
+        } else {
+            discardPeerRecords(ShardRecords.listUnrelatedMemberIds(previous, newShardMap, nodeRecord));
         }
+    }
+
+    private void discardPeerRecords(List<Integer> memberIds) {
+        NodeRecord.Builder builder = nodeRecord.toBuilder().clearPeers();
+        nodeRecord.getPeersList().stream()
+                .filter(peer -> !memberIds.contains(peer.getMemberId()))
+                .forEach(builder::addPeers);
+        if (builder.hasResyncBaseline()) {
+            memberIds.forEach(builder.getResyncBaselineBuilder()::removeCursors);
+        }
+        nodeRecord = builder.build();
     }
 
     private void selectShards(ShardMap newShardMap) {

@@ -15,7 +15,7 @@ A full repository refuses the tombstone. The delete removes the manifests and th
 [commit protocol](backup-commit-protocol.md) needs no new argument. A delete that completes also removes the markers of the other absent backups, whose packs it has freed.
 
 Backups of earlier releases have no marker. The next `create` writes theirs too. Until then, the delete of a finished one removes `started/ID` and the indexes, and keeps `finished/ID`
-to the end. Such a manifest was already ignored.
+to the end. Such a manifest was already ignored. A damaged one stays too, and only this delete ignores it: nothing can restore or reuse that backup. It was first thought that it had to go before its packs.
 
 ## Rejected options
 
@@ -33,9 +33,19 @@ A delete that gave `kept_packs_reason` in a full repository could not be repeate
 
 ## What remains
 
-An unfinished backup of 0.2.0, or one with a damaged manifest, in a repository that has accepted no write since the upgrade. Its manifest may be the only object that names it, and has to go
+An unfinished backup of 0.2.0, in a repository that has accepted no write since the upgrade. Its manifest may be the only object that names it, and has to go
 before its packs, because nothing else stops its `create` or hides it. Keeping it is unsafe: the freed space would let a running `create` of 0.2.0 finish without its packs. The delete of any other backup frees them.
 `CommitProtocolTest.repeatFreesThePacksOfAnUnfinishedBackupWithoutAnIdMarker` is expected to fail.
+
+A second reader tried to refute that, by reasoning:
+
+| Idea | Why not |
+|---|---|
+| Keep `started/ID`, and remove the indexes first | A `create` of 0.2.0 checks only that manifest, and only if it is resumable. Its finished manifest is ignored only if `started/ID` and an index are both absent |
+| Keep one of several indexes in place of the marker | A backup that the quota stopped may have none. And a repeat cannot tell the kept index from the only one of a running `create` |
+| Free unused packs for an unknown id, but only if the repository is full | A move of a repository that stalls at the quota has packs without manifests, and is just when an operator deletes a backup there |
+
+Once `started/ID` is gone, the objects are those of such an incomplete copy. So any rule that frees the one frees the other.
 
 ## Wrong guess
 
@@ -49,4 +59,4 @@ One small object for each backup, and a few requests in `create` and `delete`. E
 ## Tests
 
 In `CommitProtocolTest`: `repeatCompletesADeleteWithoutWritesAfterAFaultAtEachOperation`, `repeatOfAnInterruptedDeleteFreesAFullRepository`, `repeatFreesThePacksThatADeleteWithoutWritesHasKept` and
-`createWritesTheIdMarkersOfBackupsOfEarlierReleases`. `deleteOfAnUnknownIdKeepsThePacksOfAnIncompleteCopy` guards against the first rejected option.
+`createWritesTheIdMarkersOfBackupsOfEarlierReleases`, and `repeatCompletesADeleteWithoutWritesOfADamagedBackupAfterACrashAtEachOperation`. `deleteOfAnUnknownIdKeepsThePacksOfAnIncompleteCopy` guards against the first rejected option.

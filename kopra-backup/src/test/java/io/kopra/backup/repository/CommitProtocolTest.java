@@ -307,6 +307,37 @@ class CommitProtocolTest {
     }
 
     @Test
+    void repeatCompletesADeleteWithoutWritesOfADamagedBackupAfterACrashAtEachOperation() {
+        List<String> expectedNames = List.copyOf(store.objects().keySet());
+        createBackup(repository, createManifest(NEW_ID, BASE_ID));
+        store.deleteObject("ids/" + NEW_ID);
+        store.putObject("finished/" + NEW_ID, ByteString.copyFromUtf8("damaged"));
+        Runnable stateRestorer = saveState();
+
+        AtomicInteger remainingCount = new AtomicInteger(-1);
+        for (int crashIndex = 0; remainingCount.get() < 0; crashIndex++) {
+            stateRestorer.run();
+            remainingCount.set(crashIndex);
+            Repository crashing = new Repository(new MemoryStore(store.objects(), operation -> {
+                if (remainingCount.decrementAndGet() < 0) {
+                    throw new UncheckedIOException(new IOException("injected"));
+                }
+                operation.run();
+            }));
+            try {
+                deleteWithoutWrites(crashing, NEW_ID);
+            } catch (UncheckedIOException exception) {
+                assertThat(exception).hasMessageContaining("injected");
+            }
+
+            runIgnoringRefusal(() -> deleteWithoutWrites(repository, NEW_ID));
+
+            assertThat(store.objects()).as("crashIndex=%d", crashIndex).containsOnlyKeys(expectedNames);
+            checkBackups();
+        }
+    }
+
+    @Test
     void deleteWithoutWritesRemovesADamagedBackupWithoutAnIdMarker() {
         store.deleteObject("ids/" + OLDEST_ID);
         store.putObject("finished/" + OLDEST_ID, ByteString.copyFromUtf8("damaged"));

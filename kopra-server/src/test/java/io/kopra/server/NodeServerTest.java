@@ -10,6 +10,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.EraseDeletedDataRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.KopraGrpc;
@@ -231,7 +232,24 @@ class NodeServerTest {
                 .doesNotContain("secret");
     }
 
+    /** The scan starts in the node's first tick, which is a tenth of a lease duration away. */
+    @Test
+    void refusesErasureBeforeTheScanForLeftoversHasEnded() throws Exception {
+        NodeConfig config = createConfig("a", Duration.ofHours(1));
+        startCluster(List.of(config));
+        waitUntil("the node runs", () -> getStatus(config).getState() == NodeState.RUNNING);
+
+        assertThatThrownBy(() -> AdminGrpc.newBlockingV2Stub(openChannel(config))
+                        .withDeadlineAfter(Fixtures.TIMEOUT)
+                        .eraseDeletedData(EraseDeletedDataRequest.getDefaultInstance()))
+                .hasMessageContaining("UNAVAILABLE: The node is still removing");
+    }
+
     private NodeConfig createConfig(String site) throws IOException {
+        return createConfig(site, Duration.ofMillis(500));
+    }
+
+    private NodeConfig createConfig(String site, Duration leaseDuration) throws IOException {
         String name = site + "1";
         Timing defaults = Timing.DEFAULT;
         return NodeConfig.newBuilder(name, Fixtures.findFreeAddress(), directory.resolve(name))
@@ -240,7 +258,7 @@ class NodeServerTest {
                 .setDiskReserveBytes(0)
                 .setUsesDirectIo(false)
                 .setTiming(new Timing(
-                        Duration.ofMillis(500),
+                        leaseDuration,
                         defaults.maxClockDrift(),
                         defaults.procedureTimeout(),
                         defaults.promotionDelay(),

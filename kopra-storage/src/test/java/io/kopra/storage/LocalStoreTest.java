@@ -24,6 +24,7 @@ import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,15 +32,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -273,15 +277,25 @@ class LocalStoreTest {
         assertThat(formatFile).hasContent("kopra-data 5");
     }
 
+    /** Other processes change the free space too, so only a sample between two equal measurements is compared. */
     @Test
-    void freeBytesExcludeTheSizeOfAnExistingFile() throws IOException {
-        // Random bytes, so that a compressing file system allocates the whole size.
-        byte[] content = new byte[1 << 20];
-        new SplittableRandom(1).nextBytes(content);
-        Files.write(path.resolve("content"), content, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    void freeBytesFollowTheUsableSpaceOfTheFileSystem() throws IOException {
+        LongSupplier freeBytes = LocalStore.createFreeBytesSupplier(directory);
+        FileStore fileStore = Files.getFileStore(path);
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] content = new byte[64 << 10];
+        Set<Long> matchedSamples = new HashSet<>();
+        for (int index = 0; index < 1_000 && matchedSamples.size() < 2; index++) {
+            // Random bytes, so that a compressing file system allocates the whole size.
+            random.nextBytes(content);
+            Files.write(path.resolve("file" + index), content, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+            long expectedBytes = fileStore.getUsableSpace();
+            if (freeBytes.getAsLong() == expectedBytes && fileStore.getUsableSpace() == expectedBytes) {
+                matchedSamples.add(expectedBytes);
+            }
+        }
 
-        assertThat(LocalStore.createFreeBytesSupplier(directory).getAsLong())
-                .isBetween(1L, Files.getFileStore(path).getTotalSpace() - content.length);
+        assertThat(matchedSamples).as("the distinct samples that match").hasSize(2);
     }
 
     @Test

@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -141,18 +142,28 @@ public final class TaskExecutor {
                                 .toList())
                         .build();
             };
-            return ConcurrentTasks.callWithProgressTimeout(
-                    copyThreads,
+            return runCopy(
+                    listed.getGroupId(),
                     copyGroup,
-                    () -> progressCount.get() + repository.store().getProgressCount(),
-                    COPY_PROGRESS_TIMEOUT.plus(client.timeout()),
-                    "The copy of group " + listed.getGroupId());
+                    repository.store()::getProgressCount,
+                    COPY_PROGRESS_TIMEOUT.plus(client.timeout()));
         });
         packs.flushPack();
         return result.toBuilder()
                 .setWrittenBytes(packs.getWrittenBytes())
                 .addAllPacks(packs.getWrittenPacks())
                 .build();
+    }
+
+    /** Cancels {@code copy} once neither a task nor the repository has made progress for {@code timeout}. */
+    BackupTaskResult runCopy(
+            String groupId, Callable<BackupTaskResult> copy, LongSupplier storeProgressCount, Duration timeout) {
+        return ConcurrentTasks.callWithProgressTimeout(
+                copyThreads,
+                copy,
+                () -> progressCount.get() + storeProgressCount.getAsLong(),
+                timeout,
+                "The copy of group " + groupId);
     }
 
     private BackupTaskResult checkPack(Repository repository, PackRecord pack) {

@@ -1,6 +1,7 @@
 package io.kopra.backup.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -20,12 +21,22 @@ import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskExecutorTest {
     private static final int ROW_COUNT = 20_000;
     private static final int BUDGET_BYTES = 16 << 20;
+    private static final Duration COPY_TIMEOUT = Duration.ofMillis(10);
+    private static final BackupTaskResult COPY_RESULT =
+            BackupTaskResult.newBuilder().setWrittenBytes(1).build();
 
     @Test
     void checkReportsAnUnreadablePackAsUnusable() {
@@ -41,6 +52,51 @@ class TaskExecutorTest {
 
         assertThat(result.getPacksList()).containsExactly(pack);
         assertThat(result.getNotices(0)).contains(Repository.formatPackName(7), "bad sector");
+    }
+
+    @Test
+    @Timeout(60)
+    void copyWithoutProgressFailsAndFreesItsThread() {
+        TaskExecutor executor = new TaskExecutor(new TaskHost() {}, 1);
+
+        assertThatThrownBy(() -> executor.runCopy("mailbox", createCopy(new CountDownLatch(1)), () -> 0, COPY_TIMEOUT))
+                .hasMessageContaining("The copy of group mailbox made no progress");
+
+        assertThat(executor.runCopy("other", createCopy(new CountDownLatch(0)), () -> 0, Duration.ofHours(1)))
+                .isEqualTo(COPY_RESULT);
+    }
+
+    /** The copy ends after far more polls than one timeout has. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(60)
+    void copyOutlastsItsTimeoutWhileTheRepositoryOrAnotherTaskAdvances(boolean isOtherTask) {
+        TaskExecutor executor = new TaskExecutor(new TaskHost() {}, 1);
+        BackupTask otherTask = BackupTask.newBuilder()
+                .setCheckPacks(PackRecords.newBuilder().addPacks(PackRecord.getDefaultInstance()))
+                .build();
+        CountDownLatch remainingPolls = new CountDownLatch(200);
+        AtomicLong storeProgressCount = new AtomicLong();
+        LongSupplier pollProgress = () -> {
+            remainingPolls.countDown();
+            if (!isOtherTask) {
+                return storeProgressCount.incrementAndGet();
+            }
+            executor.executeTask(otherTask, () -> new Repository(new MemoryStore()), () -> {
+                throw new IllegalStateException("A check needs no client");
+            });
+            return 0;
+        };
+
+        assertThat(executor.runCopy("mailbox", createCopy(remainingPolls), pollProgress, COPY_TIMEOUT))
+                .isEqualTo(COPY_RESULT);
+    }
+
+    private static Callable<BackupTaskResult> createCopy(CountDownLatch endSignal) {
+        return () -> {
+            endSignal.await();
+            return COPY_RESULT;
+        };
     }
 
     @Test

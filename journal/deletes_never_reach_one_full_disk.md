@@ -20,9 +20,9 @@ A full voter took an entry only if the others were too few without it, and every
 
 ## Costs and limits
 
-- A deleted group's missed log passes through the reserve before the deletion frees it.
+- A deleted group's missed log passes through the reserve before the deletion frees it. That was [a bug](full_disk_fetches_puts_into_reserve.md) if it did not fit.
 - While its disk is full, a node asks again for up to 64 KiB of each group that it is behind on, at the pacer's lowest rate.
 - Row deletes that follow missed puts of the same group still wait. Deleting or moving that group, or adding a node, frees the disk. Comparing the bytes that a reply frees with
-  those that it stores would cover short gaps; it was not built.
+  those that it stores would cover short gaps; it was built [later](row_deletes_wait_behind_missed_puts.md).
 
 Tests: `FullDiskScenarioTest.deletionReachesTheOnlyFullDisk`, `fullDiskTakesNoPutsAfterADeletion`, `demotionDropsTheRowsOnAFullDisk`.

@@ -1,6 +1,6 @@
 # row_deletes_wait_behind_missed_puts
 
-Open: a fix was built in db0d9ab, and undone.
+Fixed unless both the missed puts and the remaining group are large. A first fix, db0d9ab, was undone.
 
 **Found by** the author of the fix for [deletes_never_reach_one_full_disk](deletes_never_reach_one_full_disk.md), as the case that it left open.
 
@@ -8,7 +8,7 @@ Open: a fix was built in db0d9ab, and undone.
 
 **Cause.** A replica applies its log in order, and a full disk takes no put. Its entries could not become stable either, so it could not skip them.
 
-**The attempt.** When a leader proposes a row delete behind an unstable put, and a site with the rows has a full disk, it stops waiting for that site (`WritePipeline.bypassFullDisks`). If the other sites with rows
+**The first attempt.** When a leader proposes a row delete behind an unstable put, and a site with the rows has a full disk, it stops waiting for that site (`WritePipeline.bypassFullDisks`). If the other sites with rows
 are no majority, it promotes witnesses at once, as it does after 30 minutes of an outage. The entries become stable, and the full node skips them, which drops all of the group's rows. It copies the
 remaining rows when it has space. The witnesses are demoted by later writes. All of these steps existed.
 
@@ -28,6 +28,35 @@ It needed a majority of storage sites with space. On real processes, with one fi
 - With a majority full, the first node fetched its missed puts into the reserve, and then could not replay its WAL at a restart.
 - Without a promotion, the node dropped the group, copied it back, and filled up again. Deleting the rows or the group did not free that partial copy. By reading, `SnapshotReceiver` buffers entries until its next chunk, which a full disk never requests.
 
-The last two were not tried without this change, and may have other triggers. A next attempt must compare the group's size with the free space before any copy, and drop a partial copy when a delete commits.
+The last two were bugs of their own: [full_disk_fetches_puts_into_reserve](full_disk_fetches_puts_into_reserve.md) and [partial_copy_never_freed_on_full_disk](partial_copy_never_freed_on_full_disk.md).
 
-**Test.** The test with this name's `@KnownBug` in `FullDiskScenarioTest` is expected to fail.
+## The fix
+
+The full node decides, since only it knows its space. `MissedLogScanner` reads the missed log without storing it, and `RowBytesEstimate` compares its puts with the stored rows that it deletes.
+
+| The scan finds | Then |
+|---|---|
+| The group's deletion, or a position with smaller rows, and the growth before it fits in the spare space | The node takes the log up to there. Concurrent groups reserve their growth, so that they do not all stop halfway |
+| Too much growth | It tells the leader how many bytes it has read. If the group is now smaller than that and than 8 MiB, `FullDiskBypass` does what the first attempt did |
+| Neither | Nothing. Puts and deletes that free no space leave the reserve alone |
+
+The promotion cannot fill a witness as before. The witness holds the missed log, which is larger than the copy, and drops it when the copy is done. A leader starts at most four in two seconds.
+A promoted witness is not demoted while a full site's disk is full.
+
+| Also rejected, by reasoning | Reason |
+|---|---|
+| Fetch the gap before any delete while the reserve lasts | An ordinary workload uses that up before the operator deletes anything |
+| Promote if the group fits in the witness's free space | Many groups fit one by one, and replicas fill at the same pace. Once the full node has dropped its rows, the witness cannot give the space back |
+| Apply deletes ahead of the log, and refuse reads until the node has caught up | It needs no space, but `node recover` from that disk would keep a delete and lose the put before it |
+
+**Cost.** Scans of logs above 64 KiB take up to 8 MB/s. One that frees nothing is repeated after five minutes, or sooner after a delete-only entry or the group's deletion. Sizes are
+uncompressed ones. `Fetch.refused_log_bytes` is new; an earlier leader ignores it.
+
+## What remains
+
+The missed puts exceed the spare space, about 800 MiB by default, and either the group is still large or no majority of storage sites has space. The node's rows are then one of the copies that the stable
+position counts on. It cannot drop them, and cannot reach a later state without the puts. Only another site's space helps, which is the operator's decision: move the group, or add a node.
+
+**Tests.** `FullDiskScenarioTest`: `rowDeleteReachesAFullDiskThatHasMissedPuts`, `fullDiskTakesNoDeleteThatFreesLessThanItsMissedPuts`, `fullDiskWithoutSpaceForMissedPutsDropsAGroupThatHasBecomeSmall`,
+`copiesNoGroupThatIsLargerThanTheMissedPuts` and `readsAnUnchangedMissedLogOnceInEachPause`. The one with this name's `@KnownBug` shows what remains. The first such test deleted an absent key, which frees nothing and
+is rightly not fetched. On real processes with 700 MiB, a range delete or the group's deletion freed the disk within seconds, behind one missed put or 180 MB. Deleting one row of that group promoted nobody.

@@ -8,6 +8,8 @@ final class DiskSpaceMonitor {
         long measureFreeBytes() throws IOException;
     }
 
+    private static final long MAX_DELETE_MARGIN_BYTES = 128 << 20;
+
     private final FreeSpaceSource source;
     private final long reserveBytes;
     private volatile long freeBytes;
@@ -26,6 +28,11 @@ final class DiskSpaceMonitor {
 
     boolean isDiskFull() {
         return isDiskFull;
+    }
+
+    /** Returns the part of the reserve that missed puts leave to the WAL and to deletes, besides what cleaning needs. */
+    long getDeleteMarginBytes() {
+        return Math.min(reserveBytes / 8, MAX_DELETE_MARGIN_BYTES);
     }
 
     long getFreeBytes() {

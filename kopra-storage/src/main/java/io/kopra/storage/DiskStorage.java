@@ -43,6 +43,9 @@ public final class DiskStorage implements Storage, Closeable {
     private final AtomicLong pollCount = new AtomicLong();
     private @Nullable Thread erasureThread;
 
+    /** The page files and the free space together, which a checkpoint between two measurements does not change. */
+    private volatile long pageCapacityBytes;
+
     private DiskStorage(
             DataDirectory directory,
             LocalStore store,
@@ -129,6 +132,7 @@ public final class DiskStorage implements Storage, Closeable {
         try (ExecutorService executor = Executors.newFixedThreadPool(REPLAY_THREAD_COUNT)) {
             long lastSequence = engine.replayWal(replayer, executor);
             pipeline.setMaintenanceAction(() -> {
+                pageCapacityBytes = diskSpace.getFreeBytes() + store.groups().getFileBytes();
                 if (stallDetector.isInLongStep()) {
                     indexWrites.measureTables();
                 }
@@ -181,6 +185,11 @@ public final class DiskStorage implements Storage, Closeable {
     @Override
     public boolean isDiskFull() {
         return diskSpace.isDiskFull();
+    }
+
+    @Override
+    public long getSpareBytes() {
+        return pageCapacityBytes - store.groups().estimateRequiredBytes() - diskSpace.getDeleteMarginBytes();
     }
 
     @Override

@@ -285,7 +285,9 @@ public final class BackgroundRepair {
 
     private void startRepair(WorkKind kind, Replica replica) {
         tailCount += kind == WorkKind.TAIL ? 1 : 0;
-        if (!runtime.isDiskFull()) {
+        if (runtime.isDiskFull()) {
+            snapshots.dropOutdatedRows(replica);
+        } else {
             snapshots.startTransfer(replica);
         }
         if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {

@@ -3,6 +3,8 @@ package io.kopra.core.catchup;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.ReadMode;
+import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
@@ -17,6 +19,7 @@ import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
@@ -44,6 +47,9 @@ public final class SnapshotReceiver {
 
     /** A chunk is on the heap compressed and decoded. */
     private static final int COPY_COUNT = 2;
+
+    /** A transfer that a full disk has stopped is kept at least this long, which limits how often it is repeated. */
+    private static final int MIN_PAUSE_LEASES = 16;
 
     private record ReceivedChunk(SnapshotChunk message, TransferChunk records) {}
 
@@ -77,9 +83,13 @@ public final class SnapshotReceiver {
         /** A source in {@link #failedSites} may still answer. */
         boolean isOverdue;
 
-        Transfer(long id, long position) {
+        final long startNanos;
+        long lastChunkNanos;
+
+        Transfer(long id, long position, long startNanos) {
             this.id = id;
             this.position = position;
+            this.startNanos = startNanos;
         }
     }
 
@@ -123,7 +133,8 @@ public final class SnapshotReceiver {
 
     void startTransfer(Replica replica) {
         if (findTransfer(replica) == null && replica.needsRows()) {
-            Transfer transfer = new Transfer(runtime.requestIds().allocateId(), replica.getCommitPosition());
+            Transfer transfer =
+                    new Transfer(runtime.requestIds().allocateId(), replica.getCommitPosition(), runtime.getNowNanos());
             transfers.putState(replica, transfer);
             requestChunk(replica, transfer);
         }
@@ -159,14 +170,53 @@ public final class SnapshotReceiver {
 
     /** Deletes what a transfer may have stored at a site that is no longer full, also before a restart. */
     public void dropPartialRows(Replica replica) {
-        // A shard copy or a resync may be storing rows for a later placement.
-        if (!replica.hasRows()
-                && !replica.needsRows()
-                && localVoter.findVoters(replica) != null
-                && localVoter.topology().isDiskVerified()
-                && findTransfer(replica) == null) {
+        if (!replica.hasRows() && !replica.needsRows() && isVoting(replica) && findTransfer(replica) == null) {
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
+    }
+
+    /**
+     * Called on a full disk, where no delete reaches the rows of a transfer. Drops them if the group has changed since their
+     * last chunk, or a restart has ended the transfer. It starts again when there is space.
+     */
+    void dropOutdatedRows(Replica replica) {
+        Transfer transfer = findTransfer(replica);
+        if (transfer != null && hasStoredChunk(transfer)) {
+            long minPauseNanos = Math.max(
+                    MIN_PAUSE_LEASES * runtime.intervals().leaseNanos(), transfer.lastChunkNanos - transfer.startNanos);
+            if ((replica.getMark() != null || replica.getCommitPosition() > transfer.position)
+                    && runtime.getNowNanos() - transfer.lastChunkNanos > minPauseNanos) {
+                removeTransfer(replica, transfer);
+                replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            }
+        } else if (replica.needsRows() && replica.countUnwrittenEffects() == 0) {
+            ByteString groupKey = replica.getGroupKey();
+            replica.addPin();
+            runtime.queryStore(snapshot -> hasStoredRow(snapshot, groupKey), hasRow -> {
+                replica.removePin();
+                if (hasRow && replica.needsRows() && isVoting(replica) && !hasStoredChunk(findTransfer(replica))) {
+                    replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+                }
+            });
+        }
+    }
+
+    private static boolean hasStoredChunk(@Nullable Transfer transfer) {
+        return transfer != null && !transfer.nextKey.isEmpty();
+    }
+
+    private static boolean hasStoredRow(StoreSnapshot snapshot, ByteString groupKey) {
+        List<ByteString> keys = new ArrayList<>();
+        snapshot.scanRows(groupKey, ByteString.EMPTY, StoreKeys.GROUP_END, false, ReadMode.UNCACHED, (key, _) -> {
+            keys.add(key);
+            return false;
+        });
+        return !keys.isEmpty();
+    }
+
+    /** Otherwise a shard copy or a resync may be storing rows for a later placement. */
+    private boolean isVoting(Replica replica) {
+        return localVoter.findVoters(replica) != null && localVoter.topology().isDiskVerified();
     }
 
     private void removeTransfer(Replica replica, Transfer transfer) {
@@ -313,6 +363,7 @@ public final class SnapshotReceiver {
         transfer.position = replica.getCommitPosition();
         transfer.waitingChunk = null;
         transfer.nextKey = chunk.getNextKey();
+        transfer.lastChunkNanos = runtime.getNowNanos();
         if (!transfer.nextKey.isEmpty()) {
             replicaLog.logRecord(replica, record);
             transfer.isWaiting = true;

@@ -42,6 +42,11 @@ public interface Storage {
     /** Returns whether free disk space is below the reserve that deletes, compaction and recovery need. */
     boolean isDiskFull();
 
+    /** Returns how many more bytes of rows a full disk can store, and still free space and restart. It may be negative. */
+    default long getSpareBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns why the store counts as stuck, or an empty string. The event loop calls this about once a tick. */
     default String describeStall(long nowNanos) {
         return "";

@@ -34,6 +34,7 @@ import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.BatchFollower;
 import io.kopra.core.paxos.Elections;
+import io.kopra.core.paxos.FullDiskBypass;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.paxos.PlacementPolicy;
@@ -111,6 +112,7 @@ final class Roles {
     private final Takeovers takeovers;
     private final Retention retention;
     private final Learner learner;
+    private final FullDiskBypass fullDiskBypass;
     private final Acceptor acceptor;
     private final BatchFollower batchFollower;
     private final Replicator replicator;
@@ -276,6 +278,7 @@ final class Roles {
                 this::submitCall);
         placementPolicy = new PlacementPolicy(runtime, topology, leases);
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
+        fullDiskBypass = new FullDiskBypass(runtime, localVoter, replicas, retention, this::submitCall);
         standby = detector.getStandby();
         ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) ->
                 retention.handleSettled(replica, new Settled(replica.getGroupId(), stablePosition, 0, null));
@@ -392,7 +395,10 @@ final class Roles {
             case PROMISE -> elections.handlePromise(replica, site, message.getPromise());
             case REJECTED -> replicaLog.logPromiseIfHigher(replica, message.getRejected());
             case APPLIED_QUERY -> retention.handleAppliedQuery(replica, site, message.getAppliedQuery());
-            case FETCH -> repairer.handleFetch(replica, site, message.getFetch());
+            case FETCH -> {
+                fullDiskBypass.handleFetch(replica, message.getFetch());
+                repairer.handleFetch(replica, site, message.getFetch());
+            }
             case LEARN -> learner.handleLearn(replica, site, message.getLearn());
             case POSITION_QUERY -> currentReads.handleQuery(replica, site, message.getPositionQuery());
             case POSITION_REPLY -> currentReads.handleReply(replica, voters, site, message.getPositionReply());

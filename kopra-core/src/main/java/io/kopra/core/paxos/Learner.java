@@ -40,6 +40,9 @@ public final class Learner {
     /** So few missed entries cost little more than the write that needs them, and are not paced. */
     static final int MAX_UNPACED_ENTRIES = 16;
 
+    /** A learned put is written to the WAL, to the retained entries and to the rows. */
+    static final int DISK_BYTES_PER_LEARNED_BYTE = 3;
+
     private record ReplyKey(String groupId, long afterPosition) {}
 
     private final NodeRuntime runtime;
@@ -49,6 +52,10 @@ public final class Learner {
     private final Retention retention;
     private final LongPredicate pacer;
     private final Predicate<Entry> isDeleteOnly;
+    private final MissedLogScanner missedLogs;
+
+    /** The replies that a full disk has taken, and that the storage's spare bytes do not reflect yet. */
+    private long unwrittenBytes;
 
     /** {@code pacer} decides whether a fetch of so many entries may start, if no request depends on it. */
     public Learner(
@@ -66,6 +73,7 @@ public final class Learner {
         this.batches = batches;
         this.replicaLog = replicaLog;
         this.retention = retention;
+        missedLogs = new MissedLogScanner(runtime, groupMessenger.localVoter(), this::sendFetch);
     }
 
     /** Asks {@code site} for the entries after the commit position, unless a recent request is still unanswered. */
@@ -85,7 +93,8 @@ public final class Learner {
             return false; // The log stream has the entries at a lower cost.
         }
         long entryCount = replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition();
-        return runtime.getNowNanos() >= replica.getActivity().nextFetchNanos
+        return !runtime.isDiskFull()
+                && runtime.getNowNanos() >= replica.getActivity().nextFetchNanos
                 && (entryCount <= MAX_UNPACED_ENTRIES || pacer.test(entryCount));
     }
 
@@ -96,6 +105,7 @@ public final class Learner {
 
     /** Fetches a delete that is beyond a gap once it has had time to commit, ahead of the other marked groups. */
     void scheduleDeleteFetch(Replica replica, int site) {
+        missedLogs.recordDelete(replica);
         if (replica.hasRows() && tryStartFetch(replica)) {
             replica.addPin();
             runtime.timers().scheduleAfter(runtime.intervals().getRetryNanos(), () -> {
@@ -118,9 +128,9 @@ public final class Learner {
         return true;
     }
 
-    /** Adds the replica's state to {@code fetch}, and sends it. */
+    /** Adds the replica's state to {@code fetch}, and sends it. It keeps a commit position above the replica's. */
     public void sendFetch(Replica replica, int site, Fetch.Builder fetch) {
-        fetch.setCommitPosition(replica.getCommitPosition())
+        fetch.setCommitPosition(Math.max(fetch.getCommitPosition(), replica.getCommitPosition()))
                 .setLogEnd(replica.getLogEnd())
                 .setPromisedBallot(replica.getPromisedBallot());
         runtime.countEvent(EventCounts.Event.FETCHES);
@@ -238,17 +248,27 @@ public final class Learner {
     }
 
     public void handleLearn(Replica replica, int site, Learn learn) {
-        applyLearn(
-                replica,
-                site,
-                learn.getIsBackground() && runtime.isDiskFull() ? limitToDeletes(replica, learn) : learn);
+        if (!runtime.isDiskFull()) {
+            applyLearn(replica, site, learn);
+            return;
+        }
+        long replyBytes = learn.getSerializedSize();
+        long lastPutPosition = learn.getIsBackground() ? missedLogs.getTargetPosition(replica) : Long.MAX_VALUE;
+        boolean hasSpace = DISK_BYTES_PER_LEARNED_BYTE * (unwrittenBytes + replyBytes)
+                <= runtime.environment().storage().getSpareBytes();
+        long previousPosition = replica.getCommitPosition();
+        applyLearn(replica, site, limitToDeletes(learn, Math.max(previousPosition, hasSpace ? lastPutPosition : 0)));
+        if (replica.getCommitPosition() > previousPosition) {
+            unwrittenBytes += replyBytes;
+            batches.runAfterWrite(() -> unwrittenBytes -= replyBytes);
+        }
+        if (learn.getIsBackground()) {
+            missedLogs.handleLearn(replica, site, learn);
+        }
     }
 
-    /** Ends {@code learn} before its first entry that stores user data, unless the group's deletion removes that data. */
-    private Learn limitToDeletes(Replica replica, Learn learn) {
-        long deletionPosition =
-                replica.hasRows() ? learn.getState().getLastDeletion().getLogPosition() : 0;
-        long lastExemptPosition = Math.max(deletionPosition, replica.getCommitPosition());
+    /** Ends {@code learn} before its first entry after {@code lastExemptPosition} that stores user data. */
+    private Learn limitToDeletes(Learn learn, long lastExemptPosition) {
         for (int index = 0; index < learn.getEntriesCount(); index++) {
             long position = learn.getFirstPosition() + index;
             if (position > lastExemptPosition && !isDeleteOnly.test(learn.getEntries(index))) {

@@ -145,8 +145,16 @@ public final class PlacementPolicy {
     private int choosePromotedSites(Replica replica, VoterSet voters, Placement placement) {
         int liveSites = voters.getLiveSites();
         int promotedSites = placement.getPromotedSites();
+        long bypassEndNanos = replica.getActivity().bypassEndNanos;
+        if (bypassEndNanos != Long.MIN_VALUE && runtime.getNowNanos() < bypassEndNanos) {
+            return promotedSites | chooseWritableWitnesses(voters, placement);
+        }
         if ((placement.getFullSites() & ~liveSites) == 0) {
-            return promotedSites != 0 && hasCaughtUp(replica, placement.getFullSites()) ? 0 : promotedSites;
+            return promotedSites != 0
+                            && (placement.getFullSites() & ~voters.getWritableSites(false)) == 0
+                            && hasCaughtUp(replica, placement.getFullSites())
+                    ? 0
+                    : promotedSites;
         }
         long cutoffNanos = runtime.getNowNanos()
                 - runtime.settings().timing().promotionDelay().toNanos();
@@ -157,6 +165,19 @@ public final class PlacementPolicy {
             promotedSites |= SiteSets.of(voters.findNearestSite(topology.getSite(), candidates));
         }
         return promotedSites;
+    }
+
+    /** Returns the witnesses that complete a majority of row sites with free disk space, or 0 if there are too few. */
+    private int chooseWritableWitnesses(VoterSet voters, Placement placement) {
+        int writableSites = voters.getWritableSites(runtime.isDiskFull()) & topology.getStorageSites();
+        int rowSites = Placements.getRowSites(placement) & writableSites;
+        int chosenSites = 0;
+        while (SiteSets.countSites(writableSites) >= voters.getMajority()
+                && SiteSets.countSites(rowSites | chosenSites) < voters.getMajority()) {
+            chosenSites |=
+                    SiteSets.of(voters.findNearestSite(topology.getSite(), writableSites & ~rowSites & ~chosenSites));
+        }
+        return chosenSites;
     }
 
     private static boolean hasCaughtUp(Replica replica, int sites) {

@@ -246,7 +246,9 @@ public final class Replicator {
                 Accepts.computeRecipients(replica, replica.getLastPosition(), entries, replication.skippedSites);
         acceptor.acceptEntries(replica, replication.ballot, firstPosition, entries, recipients);
         replication.tailBytes += Accepts.countBytes(entries);
-        int pushedSites = lacksLongLog ? 0 : laggingSites;
+        int pushedSites = lacksLongLog || laggingSites == 0
+                ? 0
+                : laggingSites & localVoter.getVoters(replica).getWritableSites(false);
         int excludedSites = replication.skippedSites | pushedSites | findOmittedSites(replica);
         sendAccept(replica, replication, getFollowerSites() & ~excludedSites, firstPosition);
         for (int sites = pushedSites; sites != 0; sites &= sites - 1) {

@@ -206,8 +206,10 @@ public final class Retention {
                 lowestPosition = Math.min(lowestPosition, Math.max(positions[site], replica.getStablePosition()));
             }
         }
-        boolean waitsForAll =
-                placement.getPromotedSites() == 0 && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES;
+        boolean waitsForAll = placement.getPromotedSites() == 0
+                && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES
+                && (lowestPosition == majorityPosition
+                        || runtime.getNowNanos() >= replica.getActivity().bypassEndNanos);
         return Math.max(replica.getStablePosition(), waitsForAll ? lowestPosition : majorityPosition);
     }
 

@@ -124,7 +124,9 @@ public final class ReadService {
         // After a leader change that this replica missed, it is probably no longer a reader.
         boolean hasMissedBallot = mark != null && Ballots.isHigher(mark.getBallot(), replica.getAcceptedBallot());
         promotion.countRead(replica, call.getOrigin().site());
-        if (hasMissedBallot || !currentReads.canReadLocally(replica, voters, call)) {
+        // A local read would fetch the missed puts into the disk reserve.
+        boolean lacksSpace = mark != null && runtime.isDiskFull();
+        if (hasMissedBallot || lacksSpace || !currentReads.canReadLocally(replica, voters, call)) {
             if (!voters.hasReadableMajority()) {
                 CallTable.failWithoutMajority(call, voters);
                 return;

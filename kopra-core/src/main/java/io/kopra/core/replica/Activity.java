@@ -19,6 +19,9 @@ public final class Activity {
 
     public long appliedEpoch;
 
+    /** Until this time, the group's entries become stable without the full replicas whose disks are full. */
+    public long bypassEndNanos = Long.MIN_VALUE;
+
     /** The earliest time of the next request for missing entries. */
     public long nextFetchNanos;
 

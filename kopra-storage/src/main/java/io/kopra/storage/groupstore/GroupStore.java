@@ -267,6 +267,21 @@ public final class GroupStore implements OrderedStore, Closeable {
         return segments.getStepCount();
     }
 
+    /** Any thread may call this. */
+    public long getFileBytes() {
+        return segments.getFileBytes();
+    }
+
+    /** Returns the disk space of the files, of the memtables' checkpoints and of one cleaning. Any thread may call this. */
+    public long estimateRequiredBytes() {
+        Generation generation = generations.getCurrent();
+        Memtable frozen = generation.frozen();
+        return generation.active().getPublishedBytes()
+                + (frozen == null ? 0L : frozen.getPublishedBytes())
+                + segments.getFileBytes()
+                + spaceBudget.getCleaningBytes();
+    }
+
     /** Excludes the index. Any thread may call this, also after {@link #close}. */
     public StoreStatistics readStatistics() {
         return new StoreStatistics(

@@ -114,7 +114,7 @@ final class SpaceBudget {
     }
 
     /** Cleaning copies the live pages of a whole segment, and their ancestors, before it deletes the file. */
-    private long getCleaningBytes() {
+    long getCleaningBytes() {
         return settings.segmentBytes() + settings.segmentBytes() / 4L;
     }
 }

@@ -2,6 +2,7 @@ package io.kopra.storage.groupstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.ReadMode;
@@ -128,6 +129,20 @@ class FullDiskTest {
         fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
 
         assertThat(fixture.directory.measureFreeBytes()).isGreaterThanOrEqualTo(indexBytes);
+    }
+
+    @Test
+    void requiredBytesIncludeTheMemtableAndOneCleaning() throws IOException {
+        long previousBytes = fixture.store.estimateRequiredBytes();
+        assertThat(previousBytes).isGreaterThan(fixture.store.getFileBytes() + fixture.settings.segmentBytes());
+
+        int valueBytes = RESERVE_BYTES / 4;
+        fixture.applyWrites(List.of(new StoreWrite.Put(
+                Table.ROWS, StoreKeys.createGroupKey(2, "other"), TestBatches.createValue(0, valueBytes))));
+        assertThat(fixture.store.estimateRequiredBytes() - previousBytes).isCloseTo(valueBytes, withinPercentage(10));
+
+        fixture.store.writeCheckpoint();
+        assertThat(fixture.store.estimateRequiredBytes() - previousBytes).isCloseTo(valueBytes, withinPercentage(10));
     }
 
     private void checkSpaceIsFreed() throws IOException {

@@ -10,21 +10,31 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Mutation;
 import io.kopra.core.membership.ShardMaps;
-import io.kopra.core.proto.Call;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.workload.Action;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each remedy for a full disk works while the disk is full. */
 class FullDiskScenarioTest {
+    private static final int ROW_BYTES = 30_000;
+
+    /** The model's row deletes also put a ledger row, so they do not end the pause between two scans of the missed log. */
+    private static final long RESCAN_NANOS = 165 * LEASE_NANOS;
+
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
 
     @Test
@@ -68,39 +78,185 @@ class FullDiskScenarioTest {
         assertThat(getCommitPosition(C)).isEqualTo(deletionPosition);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "8, false", "8, true"})
+    void rowDeleteReachesAFullDiskThatHasMissedPuts(int missedCount, boolean isRestarted) {
+        putRows(0, 10);
+        fillDisks(C);
+        Runnable restart = isRestarted ? script.getMachine(C).killProcess() : () -> {};
+        putRows(10, 10 + missedCount);
+        deleteRows(0, 9);
+        long deletePosition = getCommitPosition(A);
+        putRows(20, 21);
+        restart.run();
+        script.runFor(RESCAN_NANOS);
+
+        assertThat(getCommitPosition(C)).isEqualTo(deletePosition);
+        assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isFalse();
+    }
+
+    @Test
+    void fullDiskTakesNoDeleteThatFreesLessThanItsMissedPuts() {
+        putRows(0, 10);
+        fillDisks(C);
+        long fullPosition = getCommitPosition(C);
+        putRows(10, 15);
+        for (int count = 0; count < 5; count++) {
+            deleteRows(0, 3);
+        }
+        script.runFor(RESCAN_NANOS);
+
+        assertThat(getCommitPosition(C)).isEqualTo(fullPosition);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'a,b,c', false", "'a,b,c,d', false", "'a,b,c', true"})
+    void fullDiskWithoutSpaceForMissedPutsDropsAGroupThatHasBecomeSmall(String fullSites, boolean deletesGroup) {
+        setFullSites(fullSites.split(","));
+        putRows(0, 10);
+        List<Runnable> releases = fillDisks(C);
+        script.getHardware(C).spareBytes = ROW_BYTES;
+        putRows(10, 15);
+        if (deletesGroup) {
+            deleteGroup();
+        } else {
+            deleteRows(0, 14);
+        }
+        script.runFor(deletesGroup ? 8 * LEASE_NANOS : RESCAN_NANOS);
+
+        assertThat(getCommitPosition(C)).isEqualTo(getCommitPosition(A));
+        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isFalse();
+        assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isTrue();
+
+        releases.forEach(Runnable::run);
+        script.runFor(8 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isTrue();
+        // The first write tells the leader that the site has caught up, and the second demotes the witness.
+        for (int count = 0; count < 2; count++) {
+            script.commitWrite(A);
+            script.runFor(3 * LEASE_NANOS);
+        }
+        assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isEqualTo(fullSites.contains("d"));
+        script.auditCluster();
+    }
+
+    @Test
+    void copiesNoGroupThatIsLargerThanTheMissedPuts() {
+        deleteHalfBehindPutsWithoutSpace();
+
+        assertThat(script.sentMessages)
+                .anyMatch(sent -> sent.message().getFetch().getRefusedLogBytes() > 0);
+        assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasSnapshotRequest());
+    }
+
     @Test
     @KnownBug(name = "row_deletes_wait_behind_missed_puts", failure = "the commit position on the full disk")
-    void rowDeleteReachesAFullDiskThatHasMissedAPut() {
-        script.commitWrites(A, List.of(GROUP_ID), 20);
-        fillDisks(C);
-        script.commitWrite(A);
-        CommitRequest.Builder commit = createCommit();
-        // The simulator's model permits no other row changes than its actions, so this key has no row.
-        commit.getWritesBuilder().addMutationsBuilder().setDelete(ByteString.copyFromUtf8("absent"));
-
-        Call.Builder call = Call.newBuilder();
-        call.setRequest(script.createRequest(GROUP_ID).setTimeoutMillis(100).setCommit(commit));
-        // The model also accepts no acknowledgement of such a commit, so the call times out before it commits.
-        Runnable deliverAccepts = script.dropMessages(ScriptedCluster.SentMessage::isAccept);
-        assertThat(script.getMachine(A).submitCall(call.build(), _ -> {})).isTrue();
-        script.runFor(LEASE_NANOS / 2);
-        deliverAccepts.run();
-        script.runFor(5 * LEASE_NANOS);
-        assertThat(getCommitPosition(A)).isEqualTo(23);
+    void rowDeleteReachesAFullDiskWithoutSpaceForTheMissedPutsOfALargeGroup() {
+        deleteHalfBehindPutsWithoutSpace();
 
         assertThat(getCommitPosition(C))
                 .as("the commit position on the full disk")
                 .isEqualTo(getCommitPosition(A));
     }
 
+    private void deleteHalfBehindPutsWithoutSpace() {
+        putRows(0, 17);
+        fillDisks(C);
+        script.getHardware(C).spareBytes = ROW_BYTES;
+        putRows(17, 20);
+        deleteRows(0, 10);
+        script.runFor(RESCAN_NANOS);
+    }
+
+    @Test
+    void fullMajorityFetchesNoPutsBeyondTheSpareSpace() {
+        fillDisks(C);
+        script.getHardware(C).spareBytes = ROW_BYTES;
+        long fullPosition = getCommitPosition(C);
+        putRows(0, 5);
+        fillDisks(D, E);
+
+        deleteGroup();
+        script.runFor(8 * LEASE_NANOS);
+        assertThat(getCommitPosition(C)).isEqualTo(fullPosition);
+
+        script.getHardware(C).spareBytes = 100 * ROW_BYTES;
+        script.runFor(8 * LEASE_NANOS);
+        assertThat(getCommitPosition(C)).isEqualTo(getCommitPosition(A));
+    }
+
+    @Test
+    void fullMajorityFetchesNoPutsForAVoteThatIsNotNeeded() {
+        fillDisks(C);
+        long fullPosition = getCommitPosition(C);
+        putRows(0, 5);
+        fillDisks(D, E);
+
+        setFullSites("a", "b", "c");
+        script.runFor(8 * LEASE_NANOS);
+
+        assertThat(getCommitPosition(C)).isEqualTo(fullPosition);
+    }
+
+    @Test
+    void fullMajorityFetchesThePutsThatFitForANeededVote() {
+        fillDisks(C);
+        putRows(0, 5);
+        fillDisks(D);
+        Runnable _ = script.getMachine(B).killProcess();
+        Runnable _ = script.getMachine(E).killProcess();
+        script.getHardware(C).spareBytes = ROW_BYTES;
+        long fullPosition = getCommitPosition(C);
+        script.runFor(2 * LEASE_NANOS);
+
+        ScriptedCluster.PendingResponse deletion = script.execute(
+                A,
+                script.createRequest(GROUP_ID)
+                        .setCommit(createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance()))
+                        .build());
+        script.runFor(4 * LEASE_NANOS);
+        assertThat(getCommitPosition(C)).isEqualTo(fullPosition);
+
+        script.getHardware(C).spareBytes = 100 * ROW_BYTES;
+        script.awaitSuccesses(List.of(deletion));
+    }
+
+    @Test
+    void readsAnUnchangedMissedLogOnceInEachPause() {
+        fillDisks(C);
+        long nextPosition = getCommitPosition(C) + 1;
+        putRows(0, 8);
+        script.runFor(4 * LEASE_NANOS);
+        script.sentMessages.clear();
+
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(script.sentMessages)
+                .noneMatch(sent -> sent.message().getLearn().getFirstPosition() > nextPosition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void currentReadAtAFullDiskFetchesNoPuts(boolean isReader) {
+        if (isReader) {
+            script.makeReader(GROUP_ID, C);
+        }
+        fillDisks(C);
+        long fullPosition = getCommitPosition(C);
+        putRows(0, 5);
+
+        assertThat(script.readCount(GROUP_ID, C)).isEqualTo(5);
+
+        script.runFor(LEASE_NANOS);
+        assertThat(getCommitPosition(C)).isEqualTo(fullPosition);
+    }
+
     @Test
     void demotionDropsTheRowsOnAFullDisk() {
         fillDisks(C);
         script.commitWrites(A, List.of(GROUP_ID), 20);
-        CommitRequest.Builder commit = createCommit();
-        commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "d"));
 
-        executeCommit(commit);
+        setFullSites("a", "b", "d");
         script.runFor(8 * LEASE_NANOS);
 
         assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isFalse();
@@ -152,6 +308,31 @@ class FullDiskScenarioTest {
 
     private long getCommitPosition(int site) {
         return script.describeReplica(GROUP_ID, site).getCommitPosition();
+    }
+
+    private void setFullSites(String... sites) {
+        CommitRequest.Builder commit = createCommit();
+        commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of(sites));
+        executeCommit(commit);
+    }
+
+    private void putRows(int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            commitMutation(Mutations.createPut(createKey(index), ByteString.copyFrom(new byte[ROW_BYTES])));
+        }
+    }
+
+    private void deleteRows(int startIndex, int endIndex) {
+        commitMutation(Mutations.createDeleteRange(KeyRanges.createRange(createKey(startIndex), createKey(endIndex))));
+    }
+
+    private static ByteString createKey(int index) {
+        return Key.fromElements("scratch", index).bytes();
+    }
+
+    private void commitMutation(Mutation mutation) {
+        Action action = script.testbed.registry().createAction(null, List.of(mutation), List.of(), 0, 0);
+        script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
     }
 
     private void deleteGroup() {

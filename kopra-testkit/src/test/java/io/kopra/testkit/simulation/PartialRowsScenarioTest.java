@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeleteGroup;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.replica.StoreKeys;
@@ -16,6 +17,8 @@ import io.kopra.testkit.simulation.workload.Action;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rows of a snapshot that was never finished. */
 class PartialRowsScenarioTest {
@@ -23,14 +26,7 @@ class PartialRowsScenarioTest {
 
     @Test
     void demotionAfterARestartDropsThePartialRows() {
-        for (int index = 0; index < 8; index++) {
-            Action action = script.testbed.registry().createAction(null, List.of(), List.of(), 30_000, 0);
-            script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
-        }
-        Runnable _ = script.dropMessages(
-                sent -> !sent.message().getSnapshotRequest().getStartKey().isEmpty());
-        setFullSites("a", "b", "c", "d");
-        script.runFor(2 * LEASE_NANOS);
+        Runnable _ = copyFirstChunk();
         Runnable restart = script.getMachine(D).killProcess();
         setFullSites("a", "b", "c");
         Runnable _ = script.dropMessages(sent -> sent.message().hasSnapshotRequest());
@@ -43,6 +39,42 @@ class PartialRowsScenarioTest {
                         sent -> !sent.message().getSnapshotChunk().getNextKey().isEmpty());
         assertThat(listStoredKeys(D)).isEmpty();
         assertThat(listStoredKeys(A)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void deletionFreesThePartialRowsOnAFullDisk(boolean hasMissedPut, boolean isRestarted) {
+        Runnable deliverRequests = copyFirstChunk();
+        Runnable freeDisk = script.getHardware(D).fullDisk.addHold();
+        script.runFor(20 * LEASE_NANOS);
+        assertThat(listStoredKeys(D)).as("the rows of an unchanged group").isNotEmpty();
+        Runnable restart = isRestarted ? script.getMachine(D).killProcess() : () -> {};
+        if (hasMissedPut) {
+            script.commitWrite(A);
+        }
+
+        executeCommit(createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance()));
+        restart.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(listStoredKeys(D)).isEmpty();
+        freeDisk.run();
+        deliverRequests.run();
+        script.auditCluster();
+        assertThat(listStoredKeys(D)).isEqualTo(listStoredKeys(A));
+    }
+
+    /** Makes site D a full site, whose requests for later chunks are dropped until the returned action runs. */
+    private Runnable copyFirstChunk() {
+        for (int index = 0; index < 8; index++) {
+            Action action = script.testbed.registry().createAction(null, List.of(), List.of(), 30_000, 0);
+            script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
+        }
+        Runnable deliverRequests = script.dropMessages(
+                sent -> !sent.message().getSnapshotRequest().getStartKey().isEmpty());
+        setFullSites("a", "b", "c", "d");
+        script.runFor(2 * LEASE_NANOS);
+        return deliverRequests;
     }
 
     private List<ByteString> listStoredKeys(int site) {
@@ -62,9 +94,16 @@ class PartialRowsScenarioTest {
     }
 
     private void setFullSites(String... sites) {
-        CommitRequest.Builder commit =
-                script.testbed.client().createCommit(script.testbed.registry().allocateId());
+        CommitRequest.Builder commit = createCommit();
         commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of(sites));
+        executeCommit(commit);
+    }
+
+    private CommitRequest.Builder createCommit() {
+        return script.testbed.client().createCommit(script.testbed.registry().allocateId());
+    }
+
+    private void executeCommit(CommitRequest.Builder commit) {
         script.awaitSuccesses(List.of(script.execute(
                 A, script.createRequest(GROUP_ID).setCommit(commit).build())));
     }

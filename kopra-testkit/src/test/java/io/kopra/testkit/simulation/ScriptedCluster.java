@@ -106,12 +106,12 @@ final class ScriptedCluster {
 
     /** Creates a cluster with {@code nodeCounts} nodes in its sites, and starts none. */
     ScriptedCluster(Timing timing, List<Integer> nodeCounts) {
-        this(timing, nodeCounts, 0, DEFAULT_BUFFERED_BYTES);
+        this(timing, nodeCounts, DEFAULT_BUFFERED_BYTES);
     }
 
-    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, int witnessOnlySites, long maxBufferedBytes) {
+    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, long maxBufferedBytes) {
         ClusterSettings settings = new ClusterSettings(
-                new ClusterSettings.Topology(nodeCounts, witnessOnlySites, 4),
+                new ClusterSettings.Topology(nodeCounts, 0, 4),
                 timing,
                 new Capacity(1_000, maxBufferedBytes, 64 << 10, 64 << 10),
                 ReadPolicy.ADAPTIVE,
@@ -138,17 +138,11 @@ final class ScriptedCluster {
     }
 
     static ScriptedCluster startWithGroup(Timing timing) {
-        return startWithGroup(timing, 0);
+        return startWithGroup(timing, DEFAULT_BUFFERED_BYTES);
     }
 
-    /** {@code witnessOnlySites} is a bit mask by site index. */
-    static ScriptedCluster startWithGroup(Timing timing, int witnessOnlySites) {
-        return startWithGroup(timing, witnessOnlySites, DEFAULT_BUFFERED_BYTES);
-    }
-
-    static ScriptedCluster startWithGroup(Timing timing, int witnessOnlySites, long maxBufferedBytes) {
-        ScriptedCluster script =
-                new ScriptedCluster(timing, List.of(1, 1, 1, 1, 1), witnessOnlySites, maxBufferedBytes);
+    static ScriptedCluster startWithGroup(Timing timing, long maxBufferedBytes) {
+        ScriptedCluster script = new ScriptedCluster(timing, List.of(1, 1, 1, 1, 1), maxBufferedBytes);
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
         script.createGroups(List.of(GROUP_ID));

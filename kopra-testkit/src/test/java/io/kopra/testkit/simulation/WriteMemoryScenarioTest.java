@@ -35,7 +35,7 @@ class WriteMemoryScenarioTest {
 
     /** The default budget admits no other call beside one that takes a whole permit. */
     private void startWithBudgetOfSmallestHeap() {
-        script = ScriptedCluster.startWithGroup(Timing.DEFAULT, 0, 40 << 20);
+        script = ScriptedCluster.startWithGroup(Timing.DEFAULT, 40 << 20);
     }
 
     @Test

@@ -22,6 +22,9 @@ public final class Hardware {
     /** While suspended, free space is below the reserve. */
     public final Suspension fullDisk = new Suspension();
 
+    /** The part of the reserve that missed puts may take. Storing them does not lower it. */
+    public long spareBytes = Long.MAX_VALUE;
+
     public final Slowdown slowSync = new Slowdown();
     public final Slowdown slowWorkers = new Slowdown();
 

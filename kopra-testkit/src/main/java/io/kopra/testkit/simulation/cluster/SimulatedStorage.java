@@ -84,6 +84,11 @@ final class SimulatedStorage implements Storage {
         return hardware.fullDisk.isSuspended();
     }
 
+    @Override
+    public long getSpareBytes() {
+        return hardware.spareBytes;
+    }
+
     /** The simulated checkpoints run within the other steps, and so never stop by themselves. */
     @Override
     public String describeStall(long nowNanos) {

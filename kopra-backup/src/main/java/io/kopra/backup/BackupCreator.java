@@ -108,6 +108,7 @@ public final class BackupCreator {
      * @param isFull whether the backup shares no chunk with earlier ones
      */
     public Result copyCluster(boolean isFull) {
+        control.checkNodeRelease();
         BackupManifest stopped = takeOverStoppedBackup(isFull);
         long runId = stopped == null ? new SecureRandom().nextLong() : stopped.getRunId();
         BackupManifest finished;

@@ -1,11 +1,14 @@
 package io.kopra.backup;
 
+import io.grpc.MethodDescriptor;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
@@ -63,8 +66,26 @@ public final class ClusterControl {
         return result;
     }
 
-    /** Commits the change through any member, and returns the resulting map. It tries every site before it times out. */
+    /** Commits the change through any member, and returns the resulting map. */
     synchronized ShardMap submitChange(MembershipChange change) {
+        shardMap = callAnyMember(AdminGrpc.getChangeMembershipMethod(), change);
+        return shardMap;
+    }
+
+    /** Throws if the nodes are of release 0.2.0 or earlier, which cannot use a repository with a manifest of this release. */
+    void checkNodeRelease() {
+        NodeStatus status = callAnyMember(AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
+        // Later releases report their address.
+        if (status.getAddress().isEmpty()) {
+            throw new BackupException(
+                    "INVALID_REQUEST",
+                    "Node %s runs release 0.2.0 or earlier. Make the backup with the kopra command of that release"
+                            .formatted(status.getNodeName()));
+        }
+    }
+
+    /** Tries every site before it times out. */
+    private synchronized <Q, R> R callAnyMember(MethodDescriptor<Q, R> method, Q request) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         int siteCount = shardMap.getSitesCount();
         for (int attempt = 1; ; attempt++, executorIndex++) {
@@ -72,9 +93,7 @@ public final class ClusterControl {
             String address =
                     findVoter(shardMap, shard, executorIndex % siteCount).getAddress();
             try {
-                shardMap = ConcurrentTasks.callBlocking(
-                        admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), change, NODE_TIMEOUT)::get);
-                return shardMap;
+                return ConcurrentTasks.callBlocking(admin.callMethod(address, method, request, NODE_TIMEOUT)::get);
             } catch (KopraException exception) {
                 boolean hasTimedOut = attempt >= siteCount && System.nanoTime() - deadlineNanos > 0;
                 if (exception.getCode() != ErrorCode.UNAVAILABLE || hasTimedOut) {

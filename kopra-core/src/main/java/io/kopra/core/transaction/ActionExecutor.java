@@ -32,7 +32,7 @@ final class ActionExecutor {
             case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
             case DELETE_GROUP -> deleteGroup(groupId, entry);
             case RESOLVE_DEAD_LETTER -> resolveDeadLetter(commit.getResolveDeadLetter(), groupId, authority, entry);
-            case RESTORE_CHUNK -> Restores.applyChunk(commit.getRestoreChunk(), groupId, authority, entry);
+            case RESTORE_CHUNK -> Restores.applyChunk(commit, groupId, authority, entry);
             // The state that the entry starts from already has the new placement.
             case SET_PLACEMENT -> ByteString.EMPTY;
             case ACTION_NOT_SET -> throw new IllegalArgumentException("commit has no action");
@@ -81,10 +81,11 @@ final class ActionExecutor {
 
     private ByteString resolveDeadLetter(
             ResolveDeadLetter request, String groupId, Authority callerAuthority, EntryBuilder entry) {
-        StoredDeadLetter deadLetter = Inbox.removeDeadLetter(request.getDeadLetterId(), entry);
+        ByteString encodedLetter = Inbox.removeDeadLetter(request.getDeadLetterId(), entry);
         if (request.getIsDiscarded()) {
             return ByteString.EMPTY;
         }
+        StoredDeadLetter deadLetter = Inbox.decodeDeadLetter(encodedLetter, entry);
         Authority authority = Authorities.intersectAuthorities(callerAuthority, deadLetter.getAuthority());
         return executeMessage(deadLetter.getDeadLetter().getMessage(), groupId, authority, entry);
     }

@@ -3,6 +3,7 @@ package io.kopra.core.transaction;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.api.RowIterator;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.BackupState;
@@ -36,14 +37,16 @@ public final class BackupCuts {
             ErrorCode.UNAVAILABLE,
             "The rows that this write deletes or replaces are being saved for the running backup; retry the write");
 
+    private final EntryBuilder entry;
     private final RowReader rows;
     private final CutRows cutRows;
     private final Map<ByteString, Mutation> savedRows = new LinkedHashMap<>();
     private long savedBytes;
 
-    private BackupCuts(EvaluationContext context) {
-        rows = context.rows();
-        cutRows = new CutRows(context.state().getCut(), rows);
+    private BackupCuts(EntryBuilder entry) {
+        this.entry = entry;
+        rows = entry.getContext().rows();
+        cutRows = new CutRows(entry.getContext().state().getCut(), rows);
     }
 
     /** Returns the state from which entries after {@code position} start, on a leader whose map has {@code backup}. */
@@ -73,7 +76,8 @@ public final class BackupCuts {
      * Adds before-images to {@code append}, an entry of a group with a cut, or deletes them if the backup has ended. If
      * they exceed {@link #MAX_SAVED_BYTES_PER_ENTRY}, returns an entry that only saves some, with a retryable refusal.
      */
-    static Evaluation.Append preserveCut(Evaluation.Append append, EvaluationContext context) {
+    static Evaluation.Append preserveCut(Evaluation.Append append, EntryBuilder entry) {
+        EvaluationContext context = entry.getContext();
         GroupCut cut = context.state().getCut();
         Effects.Builder effects = append.decodeEffects().toBuilder();
         if (cut.getEpoch() == 0) {
@@ -86,7 +90,7 @@ public final class BackupCuts {
         if (cut.getPosition() == 0) {
             return append;
         }
-        BackupCuts collector = new BackupCuts(context);
+        BackupCuts collector = new BackupCuts(entry);
         boolean isComplete = effects.getMutationsList().stream().allMatch(collector::trySaveRows);
         if (collector.savedRows.isEmpty()) {
             return append;
@@ -142,6 +146,7 @@ public final class BackupCuts {
 
     private boolean trySaveRow(ByteString key, @Nullable ByteString value) {
         Mutation put = cutRows.createBeforeImagePut(key, value);
+        entry.reserveBytes(put.getSerializedSize() + (long) Limits.ROW_OVERHEAD_BYTES);
         savedRows.put(key, put);
         savedBytes += put.getSerializedSize();
         return savedBytes <= MAX_SAVED_BYTES_PER_ENTRY;

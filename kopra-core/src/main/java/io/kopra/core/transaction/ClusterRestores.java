@@ -105,7 +105,9 @@ final class ClusterRestores {
                     .setGroupPrefix(message.getGroupPrefix())
                     .setIsPrivileged(message.getIsPrivileged())
                     .build();
-            if (message.hasDeadLetter()) {
+            if (!message.hasDeadLetter()) {
+                Outbox.enqueueMessage(message.getUndelivered(), index, authority, entry);
+            } else if (!Inbox.isOwnMessageOfDeletedGroup(message.getDeadLetter())) {
                 Inbox.storeDeadLetter(
                         StoredDeadLetter.newBuilder()
                                 .setDeadLetter(message.getDeadLetter())
@@ -113,8 +115,6 @@ final class ClusterRestores {
                                 .build(),
                         index,
                         entry);
-            } else {
-                Outbox.enqueueMessage(message.getUndelivered(), index, authority, entry);
             }
         }
         state.setIsRestoringQueues(!chunk.getIsLast());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
+import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
@@ -14,6 +15,7 @@ final class EntryBuilder {
     private final EvaluationContext context;
     private final EffectsEncoder effects = new EffectsEncoder();
     private final GroupState.Builder state;
+    private long reservedBytes;
 
     EntryBuilder(EvaluationContext context) {
         this.context = context;
@@ -47,6 +49,15 @@ final class EntryBuilder {
         return context.rows().getValue(space.encodeKey(key));
     }
 
+    /**
+     * Accounts for memory that grows with the group's stored rows, and not with the call. Throws {@link LargeJobException} if
+     * the call must wait for a permit.
+     */
+    void reserveBytes(long byteCount) {
+        reservedBytes += byteCount;
+        context.action().control().reserveWriteBytes(reservedBytes);
+    }
+
     RowReader getUserRows() {
         return new RowSpaceReader(
                 RowSpace.getUserSpace(context.state()), context.action().meteredRows());
@@ -67,6 +78,6 @@ final class EntryBuilder {
 
     Evaluation.Append buildAppend(Response response) {
         Evaluation.Append append = new Evaluation.Append(response, effects.encodeEffects(), state.build());
-        return state.hasCut() ? BackupCuts.preserveCut(append, context) : append;
+        return state.hasCut() ? BackupCuts.preserveCut(append, this) : append;
     }
 }

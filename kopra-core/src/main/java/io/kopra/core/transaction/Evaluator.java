@@ -253,7 +253,10 @@ public final class Evaluator {
                 error = exception.getError();
             }
         }
-        if (error != null) {
+        // A deletion by release 0.2.0 has not discarded the group's messages to itself.
+        boolean isDeletedData =
+                context.state().getIsDeleted() && delivery.getSenderGroupId().equals(groupId);
+        if (error != null && !isDeletedData) {
             Inbox.addDeadLetter(delivery, message, groupId, error, entry);
         }
         Inbox.raiseHighWaterMark(delivery, entry);

@@ -1,6 +1,7 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.EncodedFields;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.DeadLetter;
@@ -63,16 +64,29 @@ final class Inbox {
         }
     }
 
-    /** Throws {@code INVALID_REQUEST} if the group has no such dead letter. */
-    static StoredDeadLetter removeDeadLetter(ByteString deadLetterId, EntryBuilder entry) {
+    /** Returns the encoded dead letter. Throws {@code INVALID_REQUEST} if the group has none with that id. */
+    static ByteString removeDeadLetter(ByteString deadLetterId, EntryBuilder entry) {
         ByteString value = entry.readValue(RowSpace.DEAD_LETTERS, deadLetterId);
         if (value == null) {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST,
                     "The group has no dead letter with id " + HexFormat.of().formatHex(deadLetterId.toByteArray()));
         }
+        entry.reserveBytes(value.size());
         entry.addMutation(RowSpace.DEAD_LETTERS.createDelete(deadLetterId));
         entry.getState().setDeadLetterCount(entry.getState().getDeadLetterCount() - 1);
+        return value;
+    }
+
+    static StoredDeadLetter decodeDeadLetter(ByteString value, EntryBuilder entry) {
+        int fieldCount = EncodedFields.countFields(value, StoredDeadLetter.getDescriptor());
+        entry.reserveBytes((long) fieldCount * EncodedFields.HEAP_BYTES_PER_FIELD);
         return StoredMessages.parseMessage(StoredDeadLetter.parser(), value);
+    }
+
+    /** Release 0.2.0 made a dead letter of each message that a deleted group had pending for itself. */
+    static boolean isOwnMessageOfDeletedGroup(DeadLetter letter) {
+        return letter.getError().equals(Evaluator.RECEIVER_DELETED)
+                && letter.getMessage().getReceiverGroupIdsList().contains(letter.getSenderGroupId());
     }
 }

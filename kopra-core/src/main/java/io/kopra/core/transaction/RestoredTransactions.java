@@ -197,6 +197,13 @@ final class RestoredTransactions {
         TransactionRecords.deleteRecordsBefore(backupState.getTransactionFloorMillis(), entry);
     }
 
+    /** For a backup without generated ids, whose rows may have the effects of any id that is older than {@code lastChunkId}. */
+    static void expireGeneratedIds(TransactionId lastChunkId, EntryBuilder entry) {
+        long wallMillis = entry.getContext().wallMillis();
+        TransactionRecords.deleteRecordsBefore(
+                lastChunkId.isNamed() ? wallMillis : Math.min(wallMillis, lastChunkId.getCreationTimeMillis()), entry);
+    }
+
     private static TransactionRecord createRefusal(RequestError error, long position) {
         return TransactionRecord.newBuilder()
                 .setError(error)

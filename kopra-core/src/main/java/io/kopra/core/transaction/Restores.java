@@ -5,6 +5,8 @@ import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.Positions;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
@@ -23,7 +25,8 @@ final class Restores {
     private Restores() {}
 
     /** Returns the index of the next chunk as a counter, or {@link #COMPLETE}. */
-    static ByteString applyChunk(RestoreChunk chunk, String groupId, Authority authority, EntryBuilder entry) {
+    static ByteString applyChunk(CommitRequest commit, String groupId, Authority authority, EntryBuilder entry) {
+        RestoreChunk chunk = commit.getRestoreChunk();
         GroupState state = entry.getContext().state();
         if (chunk.getGeneration() != 0) {
             ClusterRestores.checkChunk(chunk, authority, state);
@@ -63,6 +66,9 @@ final class Restores {
         RestoredTransactions.stageRecords(chunk, authority, entry);
         if (chunk.getIsLast()) {
             switchSpaces(chunk, groupId, entry);
+            if (!chunk.hasStoredState()) {
+                RestoredTransactions.expireGeneratedIds(new TransactionId(commit.getTransactionId()), entry);
+            }
         }
         if (chunk.getGeneration() != 0) {
             ClusterRestores.restoreQueues(chunk, entry);

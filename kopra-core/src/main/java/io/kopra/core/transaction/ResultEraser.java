@@ -2,7 +2,6 @@ package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
-import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
@@ -11,7 +10,6 @@ import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.GroupStateOrBuilder;
 import io.kopra.core.proto.LastDeletion;
-import io.kopra.core.proto.StoredDeadLetter;
 import io.kopra.core.proto.TransactionRecord;
 
 /**
@@ -64,14 +62,11 @@ final class ResultEraser {
         return erased.build();
     }
 
-    /** Release 0.2.0 made a dead letter of each message that a deleted group had pending for itself. */
     private static ByteString eraseOwnDeadLetters(ByteString startKey, EntryBuilder entry) {
         QueryResult page = scanPage(RowSpace.DEAD_LETTERS, startKey, entry);
         for (Row row : page.getRowsList()) {
-            DeadLetter letter = StoredMessages.parseMessage(StoredDeadLetter.parser(), row.getValue())
-                    .getDeadLetter();
-            if (letter.getError().equals(Evaluator.RECEIVER_DELETED)
-                    && letter.getMessage().getReceiverGroupIdsList().contains(letter.getSenderGroupId())) {
+            if (Inbox.isOwnMessageOfDeletedGroup(
+                    Inbox.decodeDeadLetter(row.getValue(), entry).getDeadLetter())) {
                 Inbox.removeDeadLetter(row.getKey(), entry);
             }
         }
@@ -81,10 +76,12 @@ final class ResultEraser {
     }
 
     private static QueryResult scanPage(RowSpace space, ByteString startKey, EntryBuilder entry) {
-        return new RowSpaceReader(space, entry.getContext().rows())
+        QueryResult page = new RowSpaceReader(space, entry.getContext().rows())
                 .scanRows(Scan.newBuilder()
                         .setRange(KeyRanges.createRange(RowSpace.decodeKey(startKey), ByteString.EMPTY))
                         .build());
+        entry.reserveBytes(page.getSerializedSize());
+        return page;
     }
 
     private static ByteString encodeNextKey(RowSpace space, QueryResult page) {

@@ -26,7 +26,7 @@ public final class ChangeHistory {
     /** Between two calls of {@link #resetQuotas}, the large entries of a group get this fraction of the capacity. */
     private static final int QUOTA_DIVISOR = 128;
 
-    /** The largest transaction, encoded. Even with the smallest heap, a node's overflow ring has room for it. */
+    /** The largest transaction's mutations, encoded. Even with the smallest heap, a node's overflow ring has room for them. */
     private static final int LARGEST_ENTRY_BYTES = 20 << 20;
 
     private static final int MAX_QUOTA_COUNT = 16_384;
@@ -129,7 +129,10 @@ public final class ChangeHistory {
         return true;
     }
 
-    private long appendOverflow(ByteString effects) {
+    private long appendOverflow(ByteString allEffects) {
+        ByteString effects = Integer.BYTES + allEffects.size() > LARGEST_ENTRY_BYTES
+                ? CommittedEntry.removeInternalRows(allEffects)
+                : allEffects;
         int recordBytes = Integer.BYTES + effects.size();
         if (recordBytes > overflowRing.getCapacityBytes()) {
             return DROPPED_OFFSET;

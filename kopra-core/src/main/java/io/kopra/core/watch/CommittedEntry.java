@@ -36,11 +36,25 @@ record CommittedEntry(Change change, boolean isRestore, boolean hasValues) {
             return new CommittedEntry(change.build(), mutations.getFirst().hasDelete(), hasValues);
         }
         for (Mutation mutation : mutations) {
-            if (RowSpace.USER.containsMutation(mutation) || RowSpace.USER_ALTERNATE.containsMutation(mutation)) {
+            if (isUserMutation(mutation)) {
                 change.addMutations(RowSpace.decodeMutation(mutation));
             }
         }
         return new CommittedEntry(change.build(), false, hasValues);
+    }
+
+    private static boolean isUserMutation(Mutation mutation) {
+        return RowSpace.USER.containsMutation(mutation) || RowSpace.USER_ALTERNATE.containsMutation(mutation);
+    }
+
+    /** Returns effects that decode to the same entry, without outbox rows, before-images and the like. */
+    static ByteString removeInternalRows(ByteString effects) {
+        return Effects.newBuilder()
+                .addAllMutations(StoredMessages.parseMessage(Effects.parser(), effects).getMutationsList().stream()
+                        .filter(mutation -> isUserMutation(mutation) || RowSpace.RESTORE.containsMutation(mutation))
+                        .toList())
+                .build()
+                .toByteString();
     }
 
     /** Returns effects that cover the same keys. Past {@code maxBytes} of keys, decoding stops, and they cover all keys. */

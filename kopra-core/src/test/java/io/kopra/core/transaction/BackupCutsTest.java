@@ -82,6 +82,19 @@ class BackupCutsTest {
     }
 
     @Test
+    void smallWriteReservesMemoryForTheRowsThatItSaves() {
+        IntStream.range(0, 2_000).forEach(index -> group.submitCall(createCall(createPut("key" + index, ""))));
+        group.submitCall(createCall(createPut("large", LARGE_VALUE)));
+        setCutEpoch(7);
+
+        group.submitCall(createCall(createPut("large", "")));
+        assertThat(group.reservedBytes).isGreaterThan(LARGE_VALUE.length());
+
+        group.submitCall(createCall(createGroupDelete()));
+        assertThat(group.reservedBytes).isGreaterThan(2_000L * Limits.ROW_OVERHEAD_BYTES);
+    }
+
+    @Test
     void rangeWithBeforeImagesIsNotDescribedByItsCurrentRows() {
         List.of("a", "b", "c").forEach(key -> group.submitCall(createCall(createPut(key, LARGE_VALUE))));
         setCutEpoch(7);

@@ -207,6 +207,21 @@ class RestoredTransactionsTest {
     }
 
     @Test
+    void newGroupRefusesAGeneratedIdThatABackupWithoutIdsMayContain() {
+        Call put = createCall(createPut("key", "1")
+                .setTransactionId(TestCalls.createId(TestGroup.START_MILLIS - 1_000))
+                .setIsResend(true));
+        group.submitCall(put);
+        TestGroup newGroup = new TestGroup();
+
+        newGroup.restoreBackup(group.createBackup().clearStoredState().clearTransactionRows());
+
+        assertThat(submitForCode(newGroup, put)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+        assertThat(newGroup.submitCall(createCall(createPut("key", "2"))).hasError())
+                .isFalse();
+    }
+
+    @Test
     void replacesAnUndefinedErrorCode() {
         TransactionRecord record = TransactionRecord.newBuilder()
                 .setError(RequestError.newBuilder().setCodeValue(99))

@@ -10,11 +10,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.Key;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.LastDeletion;
+import io.kopra.core.proto.StoredDeadLetter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -115,7 +119,8 @@ class ResultEraserTest {
         assertThat(group.submitCall(createOwnDelivery(sendPosition)).hasError()).isFalse();
         assertThat(countRowsWithSubject()).isZero();
 
-        group.submitCall(createOwnDelivery(group.getPosition() + 1));
+        Response laterSend = group.submitCall(createCall(TestCalls.createSend("second", List.of(TestCalls.GROUP_ID))));
+        group.submitCall(createOwnDelivery(laterSend.getPosition()));
         assertThat(countRowsWithSubject()).isEqualTo(1);
     }
 
@@ -137,7 +142,14 @@ class ResultEraserTest {
     void repairErasesWhatAnEarlierReleaseHasKept(String nextRecordKey) {
         group.submitCall(createNamedCall("named", createProcedureCommit(SUBJECT)));
         group.state = group.state.toBuilder().setIsDeleted(true).build();
-        group.submitCall(createOwnDelivery(1));
+        EntryBuilder entry = new EntryBuilder(group.createContext());
+        Inbox.storeDeadLetter(
+                StoredDeadLetter.newBuilder()
+                        .setDeadLetter(createDeadLetter(TestCalls.GROUP_ID))
+                        .build(),
+                0,
+                entry);
+        group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
         Call.Builder foreignDelivery = createOwnDelivery(1).toBuilder();
         foreignDelivery.getDeliveryBuilder().setSenderGroupId("sender");
         group.submitCall(foreignDelivery.build());
@@ -158,6 +170,82 @@ class ResultEraserTest {
         assertThat(group.state.getDeadLetterCount()).isEqualTo(1);
         assertThat(group.submitCall(repair.build()))
                 .isEqualTo(Response.newBuilder().setPosition(4).build());
+    }
+
+    @Test
+    void discardsAnOwnMessageThatADeletionByAnEarlierReleaseHasLeft() {
+        group.submitCall(createCall(TestCalls.createSend("first", List.of(TestCalls.GROUP_ID))));
+        group.state = group.state.toBuilder().setIsDeleted(true).build();
+
+        assertThat(group.submitCall(createOwnDelivery(1)).hasError()).isFalse();
+
+        assertThat(countRowsWithSubject()).isZero();
+        assertThat(group.listStoredRows(RowSpace.HIGH_WATER_MARKS)).hasSize(1);
+    }
+
+    @Test
+    void restoreOmitsTheDeadLettersThatAnEarlierReleaseMadeOfOwnMessages() {
+        RestoreChunk.Builder chunk = RestoreChunk.newBuilder().setIsLast(true);
+        chunk.addMessagesBuilder().setDeadLetter(createDeadLetter(TestCalls.GROUP_ID));
+        chunk.addMessagesBuilder().setDeadLetter(createDeadLetter("sender"));
+        EntryBuilder entry = new EntryBuilder(group.createContext());
+
+        ClusterRestores.restoreQueues(chunk.build(), entry);
+        group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
+
+        assertThat(group.state.getDeadLetterCount()).isEqualTo(1);
+        assertThat(group.listStoredRows(RowSpace.DEAD_LETTERS))
+                .singleElement()
+                .matches(row -> row.getValue().toStringUtf8().contains("sender"));
+    }
+
+    @Test
+    void deletionReservesMemoryForTheRecordsThatItErases() {
+        for (int index = 0; index < 4; index++) {
+            group.submitCall(createNamedCall("name-" + index, createProcedureCommit(" ".repeat(100_000))));
+        }
+
+        group.submitCall(createCall(createGroupDelete()));
+
+        assertThat(group.reservedBytes).isGreaterThan(400_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resolutionReservesMemoryForItsDeadLetterAndDecodesItOnlyForAReplay(boolean isDiscarded) {
+        DeadLetter.Builder letter = createDeadLetter("sender");
+        for (int index = 0; index < 1_000; index++) {
+            letter.getMessageBuilder()
+                    .getConditionalWriteBuilder()
+                    .addStepsBuilder()
+                    .getMutationBuilder()
+                    .setDelete(TestCalls.encodeText("key"));
+        }
+        EntryBuilder entry = new EntryBuilder(group.createContext());
+        Inbox.storeDeadLetter(
+                StoredDeadLetter.newBuilder().setDeadLetter(letter).build(), 0, entry);
+        group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
+        Row row = group.listStoredRows(RowSpace.DEAD_LETTERS).getFirst();
+        CommitRequest.Builder resolution = createCommit();
+        resolution
+                .getResolveDeadLetterBuilder()
+                .setDeadLetterId(RowSpace.decodeKey(row.getKey()))
+                .setIsDiscarded(isDiscarded);
+
+        assertThat(group.submitCall(createCall(resolution)).hasError()).isFalse();
+
+        if (isDiscarded) {
+            assertThat(group.reservedBytes).isEqualTo(row.getValue().size());
+        } else {
+            assertThat(group.reservedBytes).isGreaterThan(10L * row.getValue().size());
+        }
+    }
+
+    private static DeadLetter.Builder createDeadLetter(String senderGroupId) {
+        return DeadLetter.newBuilder()
+                .setSenderGroupId(senderGroupId)
+                .setMessage(TestCalls.createMessage(SUBJECT, List.of(TestCalls.GROUP_ID)))
+                .setError(Evaluator.RECEIVER_DELETED);
     }
 
     private static Call createOwnDelivery(long position) {

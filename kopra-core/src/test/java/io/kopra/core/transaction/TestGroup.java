@@ -45,6 +45,7 @@ public final class TestGroup implements RowReader {
     public long wallMillis = START_MILLIS;
     public int readCount;
     public RuntimeException readFailure;
+    public long reservedBytes;
 
     public TestGroup() {
         this((transaction, argument) -> argument);
@@ -79,7 +80,9 @@ public final class TestGroup implements RowReader {
     }
 
     public Response submitCall(Call call) {
-        return applyEvaluation(evaluator.evaluateCall(call, createContext()));
+        reservedBytes = 0;
+        CallControl control = new CallControl(false, () -> {}, byteCount -> reservedBytes = byteCount);
+        return applyEvaluation(evaluator.evaluateCall(call, createContext().withAction(this, control)));
     }
 
     public Response applyEvaluation(Evaluation evaluation) {

@@ -78,6 +78,24 @@ class ChangeHistoryTest {
                 .containsExactly(CommittedEntry.decodeEntry(1, flags, true), CommittedEntry.decodeEntry(2, body, true));
     }
 
+    @Test
+    void retainsTheLargestChangeWhateverElseItsEntryWrites() {
+        ChangeHistory smallestHistory = new ChangeHistory(16 << 20, random);
+        ByteString value = ByteString.copyFrom(new byte[1 << 20]);
+        Effects.Builder effects = Effects.newBuilder();
+        for (int index = 0; index < 16 + 10; index++) {
+            RowSpace space = index < 16 ? RowSpace.USER : RowSpace.BEFORE_IMAGES;
+            effects.addMutations(space.createPut(ByteString.copyFromUtf8("key" + index), value));
+        }
+
+        long offset =
+                smallestHistory.appendChange("group", 1, 0, effects.build().toByteString());
+
+        List<CommittedEntry> entries = smallestHistory.readEntries("group", 1, offset, 0, Integer.MAX_VALUE);
+        assertThat(entries.stream().map(CommittedEntry::hasValues)).containsExactly(true);
+        assertThat(entries.getFirst().change().getMutationsCount()).isEqualTo(16);
+    }
+
     private static ByteString encodePut(String key, ByteString value) {
         return Effects.newBuilder()
                 .addMutations(RowSpace.USER.createPut(encodeText(key), value))

@@ -43,6 +43,22 @@ public abstract class FramedStream extends ByteToMessageDecoder {
     /** Called once, also if the connection never opened. */
     protected abstract void handleClose(String cause);
 
+    /** Returns whether a complete frame may be copied to the heap now. If not, it waits for {@link #resumeDecoding}. */
+    protected boolean tryAdmitFrame(int payloadBytes) {
+        return true;
+    }
+
+    /** Handles the frames that have waited since {@link #tryAdmitFrame} returned false. */
+    protected final void resumeDecoding() {
+        if (!isClosed) {
+            try {
+                channelRead(getChannel().pipeline().context(this), Unpooled.EMPTY_BUFFER);
+            } catch (Exception failure) {
+                closeStream(describeFailure(failure));
+            }
+        }
+    }
+
     /** Handles the error with which the other end closes the stream. */
     protected void handleError(RequestError error) {
         closeStream(error.getMessage());
@@ -160,7 +176,7 @@ public abstract class FramedStream extends ByteToMessageDecoder {
             refuseStream(
                     ErrorCode.LIMIT_EXCEEDED,
                     "A frame has %d bytes, above the stream's limit of %d".formatted(payloadBytes, maxPayloadBytes));
-        } else if (input.readableBytes() >= HEADER_BYTES + payloadBytes) {
+        } else if (input.readableBytes() >= HEADER_BYTES + payloadBytes && tryAdmitFrame((int) payloadBytes)) {
             readFrame(type, input.skipBytes(HEADER_BYTES), (int) payloadBytes);
         }
     }

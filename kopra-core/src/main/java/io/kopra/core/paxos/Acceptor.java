@@ -15,6 +15,7 @@ import io.kopra.core.proto.Promise;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.GroupMessenger;
+import io.kopra.core.replica.HeapTails;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaLog;
@@ -37,6 +38,7 @@ public final class Acceptor {
     private final BatchFollower batchFollower;
     private final Retention retention;
     private final Learner learner;
+    private long nextForcedAcceptNanos;
 
     public Acceptor(
             NodeRuntime runtime,
@@ -106,6 +108,10 @@ public final class Acceptor {
             }
             return;
         }
+        if (!tryAdmitEntries(replica, accept, isSameBallot)) {
+            markMissedEntries(replica, accept);
+            return;
+        }
         int knownCount = (int)
                 Math.min(nextPosition - accept.firstPosition(), accept.entries().size());
         boolean hasNewEntries = knownCount < accept.entries().size();
@@ -128,6 +134,22 @@ public final class Acceptor {
         if (retention.logProgress(replica, accept.commitPosition(), accept.stablePosition())) {
             retention.reportApplied(replica, ballot.getSite());
         }
+    }
+
+    /**
+     * Returns whether the heap has space for the entries of {@code accept}, however many leaders send some. The leader repeats a refused one.
+     * The tails on the heap may wait for votes that other nodes refuse, so one accept in each settle interval may exceed the limit.
+     */
+    private boolean tryAdmitEntries(Replica replica, Accept accept, boolean isSameBallot) {
+        boolean replacesLargeTail = !isSameBallot && HeapTails.hasLargeTail(replica);
+        if (accept.getPayloadBytes() < HeapTails.LARGE_TAIL_BYTES || replacesLargeTail) {
+            return true;
+        }
+        if (!batchFollower.getTails().canAcceptLargeEntries() && runtime.getNowNanos() < nextForcedAcceptNanos) {
+            return false;
+        }
+        nextForcedAcceptNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+        return true;
     }
 
     /** Returns whether the others are too few for a majority, or the leader repeats its request for a vote. */

@@ -8,6 +8,7 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.ProposalBatch.Proposal;
 import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.HeapTails;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -173,5 +174,9 @@ public final class BatchFollower {
             }
             proposals.releaseProposals(proposals.getOpenIndexes(), replicas);
         }
+    }
+
+    HeapTails getTails() {
+        return replicas.getTails();
     }
 }

@@ -7,7 +7,7 @@ import java.util.Set;
 
 /**
  * Counts the uncommitted entries of the cached replicas. A tail is <i>own</i> if this process leads its group or tries to.
- * Own tails stay on the heap until they commit, so they limit writes and elections. The others are evicted.
+ * Own tails stay on the heap until they commit, so they limit writes and elections. The others limit large accepts, and are evicted.
  */
 public final class HeapTails {
     /** Smaller tails are bounded by the number of cached replicas. */
@@ -30,14 +30,22 @@ public final class HeapTails {
         return replica.tailBytes >= LARGE_TAIL_BYTES;
     }
 
-    /** Returns whether no write may be proposed. Small ones have twice the limit, so that large ones do not stop them. */
+    /**
+     * Returns whether no write may be proposed. Small ones have twice the limit, so that large ones do not stop them. Large ones share their
+     * limit with the tails of other leaders, which leave them a quarter of it.
+     */
     public boolean isFull(boolean isLargeWrite) {
-        return ownBytes >= (isLargeWrite ? maxBytes : 2 * maxBytes);
+        return ownBytes >= (isLargeWrite ? Math.max(maxBytes - otherBytes, maxBytes / 4) : 2 * maxBytes);
     }
 
     /** Returns whether an election may start, which keeps the replica's tail on the heap until it commits. */
     public boolean canLead(Replica replica) {
         return !hasLargeTail(replica) || ownBytes - (replica.isTailOwn ? replica.countedTailBytes : 0) < maxBytes;
+    }
+
+    /** The limit leaves one leader its whole budget, and is above the size from which idle tails are evicted. */
+    public boolean canAcceptLargeEntries() {
+        return otherBytes < maxBytes + maxBytes / 2;
     }
 
     boolean canLoadTail() {

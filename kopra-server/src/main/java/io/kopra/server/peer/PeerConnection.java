@@ -7,6 +7,7 @@ import io.kopra.client.transport.FramedStream;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.wire.SharingOutput;
 import io.kopra.server.reactor.InputQueue;
 import io.kopra.server.reactor.Priority;
@@ -44,6 +45,9 @@ final class PeerConnection extends FramedStream {
     /** Above the size of a frame of several messages. */
     private static final int MIN_SHARED_FRAME_BYTES = 2 << 20;
 
+    /** A large frame is on the heap as received and as decoded. */
+    private static final int FRAME_COPY_COUNT = 2;
+
     private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
 
     /** Finds a connection that a proxy acknowledges and does not forward. */
@@ -66,15 +70,23 @@ final class PeerConnection extends FramedStream {
     private final FrameReceiver receiver;
     private final TrafficCounters counters;
     private final AtomicLong queuedBytes = new AtomicLong();
+
+    /** Shared by all connections, for the received frames of {@link #MAX_QUEUED_BYTES} or more. Used on the event loop. */
+    private final ByteBudget largeFrameBudget;
+
+    private boolean isAwaitingReservation;
+    private boolean isNextFrameReserved;
     private Listener listener = Listener.NONE;
     private @Nullable Credential credential;
 
-    PeerConnection(Lane lane, Reactor reactor, FrameReceiver receiver, TrafficCounters counters) {
+    PeerConnection(
+            Lane lane, Reactor reactor, FrameReceiver receiver, TrafficCounters counters, ByteBudget largeFrameBudget) {
         super(Network.MAX_FRAME_BYTES);
         this.lane = lane;
         this.reactor = reactor;
         this.receiver = receiver;
         this.counters = counters;
+        this.largeFrameBudget = largeFrameBudget;
     }
 
     void setListener(Listener newListener) {
@@ -101,6 +113,34 @@ final class PeerConnection extends FramedStream {
         return frame.getSerializedSize() < MIN_SHARED_FRAME_BYTES
                 ? writeFrame(FrameType.DATA, frame)
                 : writeEncodedFrame(FrameType.DATA, SharingOutput.encodeMessage(frame));
+    }
+
+    /** A large frame stays off the heap until its memory is reserved, so that the sum does not grow with the number of peers. */
+    @Override
+    protected boolean tryAdmitFrame(int payloadBytes) {
+        if (payloadBytes < MAX_QUEUED_BYTES || isNextFrameReserved || credential == null || reactor.isCurrentThread()) {
+            isNextFrameReserved = false;
+            return true;
+        }
+        if (!isAwaitingReservation) {
+            isAwaitingReservation = true;
+            updateAutoRead();
+            reactor.submitEvent(
+                    getPriority(),
+                    () -> largeFrameBudget.reserveBytes(
+                            (long) FRAME_COPY_COUNT * payloadBytes,
+                            reservation -> getChannel().eventLoop().execute(() -> decodeReservedFrame(reservation))));
+        }
+        return false;
+    }
+
+    private void decodeReservedFrame(ByteBudget.Reservation reservation) {
+        isAwaitingReservation = false;
+        isNextFrameReserved = true;
+        resumeDecoding();
+        // This event follows the one that handles the frame, if there is one.
+        reactor.submitEvent(getPriority(), reservation::releaseBytes);
+        updateAutoRead();
     }
 
     @Override
@@ -165,7 +205,7 @@ final class PeerConnection extends FramedStream {
 
     private void updateAutoRead() {
         if (!isClosed()) {
-            getChannel().config().setAutoRead(queuedBytes.get() < MAX_QUEUED_BYTES);
+            getChannel().config().setAutoRead(!isAwaitingReservation && queuedBytes.get() < MAX_QUEUED_BYTES);
         }
     }
 

@@ -6,7 +6,9 @@ import io.kopra.api.proto.StreamHello;
 import io.kopra.client.transport.FrameType;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
+import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.runtime.ByteBudget;
 import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
@@ -39,6 +41,8 @@ public final class PeerNetwork implements Network {
     private final AddressVerifier verifier;
     private final FrameReceiver receiver;
     private final TrafficCounters counters;
+    private final ByteBudget largeFrameBudget = new ByteBudget(
+            Capacity.computeForHeap(Runtime.getRuntime().maxMemory()).getTransferBytes());
     private final Map<LinkId, PeerLink> links = new HashMap<>();
     private final Set<PeerLink> recentlyUsedLinks = new HashSet<>();
     private final List<PeerLink> unflushedLinks = new ArrayList<>();
@@ -126,7 +130,7 @@ public final class PeerNetwork implements Network {
 
     /** A link calls this and the next four methods on its own thread. */
     PeerConnection createConnection(Lane lane) {
-        return new PeerConnection(lane, reactor, receiver, counters);
+        return new PeerConnection(lane, reactor, receiver, counters, largeFrameBudget);
     }
 
     void connectPeer(PeerConnection connection, String address, PeerDialer.ConnectListener listener) {

@@ -18,13 +18,14 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.TransferChunk;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.ToLongFunction;
@@ -153,7 +154,6 @@ class TransferMemoryScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "budgets_exceed_small_heap", failure = "bytes of other leaders' tails")
     void tailsOfOtherLeadersDoNotGrowWithTheirNumber() {
         script.dropMessages(ScriptedCluster.SentMessage::isAccepted);
         script.sentMessages.clear();
@@ -166,12 +166,51 @@ class TransferMemoryScenarioTest {
         script.runFor(LEASE_NANOS / 2);
 
         long tailCount = script.sentMessages.stream()
-                .filter(sent -> sent.senderSite() == A && sent.isAccepted())
+                .filter(sent -> sent.senderSite() == A
+                        && sent.body() instanceof Accepted accepted
+                        && !accepted.isMark()
+                        && accepted.position() > 0)
                 .map(sent -> sent.body().groupId())
                 .distinct()
                 .count();
         // The budget is 1 MiB.
         assertThat(tailCount * 200_000).as("bytes of other leaders' tails").isLessThan(2 * MIB);
+    }
+
+    @Test
+    void leaderProposesFewerLargeWritesWhileItHoldsTailsOfOtherLeaders() {
+        List<String> groupIds = createGroups(4);
+        script.dropMessages(ScriptedCluster.SentMessage::isAccepted);
+        ScriptedCluster.listGroupIds(4)
+                .forEach(groupId -> script.submit(B, createWrite(groupId + "/b", createPuts(1, 200_000))));
+        script.runFor(LEASE_NANOS / 4);
+        script.sentMessages.clear();
+
+        groupIds.forEach(groupId -> script.submit(A, createWrite(groupId, createPuts(1, 200_000))));
+        script.runFor(LEASE_NANOS / 8);
+
+        // A quarter of the budget of 1 MiB remains.
+        assertThat(script.sentMessages.stream()
+                        .filter(sent -> sent.senderSite() == A && sent.isAccept())
+                        .map(sent -> sent.body().groupId())
+                        .distinct())
+                .hasSize(2);
+    }
+
+    @Test
+    void everySiteCommitsMoreLargeWritesAtOnceThanAFollowerAccepts() {
+        List<ScriptedCluster.PendingResponse> writes = new ArrayList<>();
+        for (int site : List.of(A, B, C, D, E)) {
+            ScriptedCluster.listGroupIds(4)
+                    .forEach(groupId -> writes.add(
+                            script.execute(site, createWrite(groupId + "/" + site, createPuts(1, 240_000)))));
+        }
+        long startNanos = script.getNowNanos();
+
+        script.awaitSuccesses(writes);
+
+        assertThat(script.getNowNanos() - startNanos).isLessThan(3 * LEASE_NANOS);
+        script.auditCluster();
     }
 
     @Test

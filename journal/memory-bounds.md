@@ -47,8 +47,8 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 | `ReplicaTable`, the eviction queue, the dirty list | G replicas and the pinned ones; G / 128 when idle |
 | `HeaderCache`; `RecentRecords` | 4 G headers off the heap; 4 G bytes |
 | `ReplicaCache`: actions that wait for a load | 100,000. Messages and calls of 16 KiB or more: B and one item |
-| Own tails | B for large writes and elections, 2 B for small writes, with 160 bytes for each mutation. One item more for each permit |
-| Other leaders' tails | What those leaders propose. Above B, idle ones of 16 KiB or more are evicted after their 1 s check |
+| Own tails | B for elections, B less the other leaders' tails and at least B / 4 for large writes, 2 B for small writes, with 160 bytes for each mutation. One item more for each permit |
+| Other leaders' tails | 1.5 B, one item, and one more each second, for accepts of 16 KiB or more; what those leaders propose in smaller ones. Above B, idle ones of 16 KiB or more are evicted after their 1 s check |
 | `TailLoader` | B being read, or one item. Loads wait above B of other leaders' tails, except one each second |
 | `Recovery` | B / 1,280 committed entries and one batch; the tails in the WAL; the stored tails that a record commits in part; a replica for each group in the WAL |
 | `RowOverlay`: decoded tails and unwritten effects | Counted in those two, once. A group's writes and its batched reads each have a copy, as does each large read, outbox read and copy stream while it runs |
@@ -69,7 +69,7 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 | `CopySource`: streams | 2,048, each with up to 512 group ids and a store snapshot |
 | `Messenger` | 1 MiB and one message for each peer and lane, until the end of the iteration |
 | `PeerLink` | For each peer and lane: 16 MiB (4 MiB of control frames) and one frame; 1 MiB and one frame for the socket. Accepts and large frames share the bytes of their tails |
-| `PeerConnection` | For each connection: 2 MiB of decoded frames, and one frame as received and decoded |
+| `PeerConnection` | For each connection: 2 MiB of decoded frames and one below that size. Larger frames, as received and decoded: B for all, or one item |
 
 ## Storage
 
@@ -90,10 +90,10 @@ So is the copy of a frame [for each peer](peer_frames_copied_for_each_peer.md). 
 | Gap | What limits it |
 |---|---|
 | The budgets are separate. At the smallest heap of 345 MiB, those on the heap add up to about three times that | Large requests of one node pass through the same few permits, so its budgets are seldom full at once |
-| Peer frames, and other leaders' tails, grow with the number of peers | Shards are assigned in ranges, so a node has one or two peers in each site unless the sites differ much in size. That case was not run. Forwarded calls and responses count at their encoded size until the loop takes them |
-| A copy stream keeps the heap entries that its groups had when it opened, and a page keeps the tails that it has copied | A stream holds only one shard's part of a redo window. The tails are within their leaders' budgets |
+| Unsent frames, small received frames and tails of small accepts grow with the number of peers | Shards are assigned in ranges, so a node has one or two peers in each site unless the sites differ much in size. That case was not run. Forwarded calls and responses count at their encoded size until the loop takes them |
+| A copy stream keeps the heap entries that its groups had when it opened, and a page keeps the tails that it has copied | A stream holds only one shard's part of a redo window. The tails are within their leaders' budgets. Not run, and not ruled out for many streams at once |
 | An election keeps the tail of each promise until it has a majority | A candidate whose own tails are full starts no election with a large tail, and drops a promise that would give it one. So it holds at most one copy of them for each site |
-| Receipts have no limit for the node | They accumulate only while a leader refuses its own cleanups and other leaders take its deliveries. That was not run |
+| Receipts have no limit for the node | They accumulate only while a leader refuses its own cleanups and other leaders take its deliveries, up to 5 MB for each sender. That was not run. A plain limit for the node would let a few such senders stop all deliveries |
 
 ## Leads from reading
 
@@ -101,6 +101,7 @@ So is the copy of a frame [for each peer](peer_frames_copied_for_each_peer.md). 
 |---|---|
 | Stored tails at a restart; a size before its checksum | [slow_link_uncommitted_tails_heap](slow_link_uncommitted_tails_heap.md) |
 | Timed-out calls in `WriteQueue`; `Sender.startQuery` | [large_messages_exhaust_heap](large_messages_exhaust_heap.md) |
+| The queue of bulk writes keeps timed-out waiters | No longer: `LargeWrites.removeExpiredWaiters` covers it at each tick |
 | A child process's writes | [procedure_writes_exhaust_heap](procedure_writes_exhaust_heap.md) |
 | References to `System::exit` | [exit_reference_ends_node](exit_reference_ends_node.md) |
 | The budget for retries; a forward's large response | [large_message_serializes_retries](large_message_serializes_retries.md), [large_forwarded_read_never_completes](large_forwarded_read_never_completes.md) |

@@ -16,6 +16,7 @@
 
 **Options.** Followers could refuse accepts above a limit. Two leaders whose budgets are full then refuse each other for good, and with separate budgets five sites still can. So a follower
 always accepts, and evicts a tail that stays undecided. For the same reason one stored tail is loaded each second even above the limit: the pinned tails of two nodes may each need the other to load one.
+A [later fix](budgets_exceed_small_heap.md) refuses large accepts after all, with that same exception.
 
 **Other places.** `Frames.decodeFrame` allocated a backup object's size, up to 256 MiB, before the checksum had covered it. It now decodes as a stream.
 

@@ -55,8 +55,11 @@ public record ClusterStatus(
     }
 
     static ClusterStatus summarizeCluster(ShardMap shardMap, List<NodeResult<NodeStatus>> results) {
+        Map<Integer, NodeStatus> statuses = new TreeMap<>();
+        results.forEach(result -> statuses.compute(result.member().getMemberId(), (_, _) -> result.value()));
+        MembershipAdmin.View view = new MembershipAdmin.View(shardMap, statuses);
         List<NodeSummary> nodes = results.stream()
-                .map(result -> NodeSummary.summarizeNode(shardMap, result))
+                .map(result -> NodeSummary.summarizeNode(view, result))
                 .toList();
         Map<Integer, NodeSummary> nodesById =
                 nodes.stream().collect(Collectors.toMap(NodeSummary::memberId, node -> node));

@@ -55,7 +55,8 @@ public record NodeSummary(
             boolean isRelayed,
             boolean hasGrant) {}
 
-    static NodeSummary summarizeNode(ShardMap shardMap, NodeResult<NodeStatus> result) {
+    static NodeSummary summarizeNode(MembershipAdmin.View view, NodeResult<NodeStatus> result) {
+        ShardMap shardMap = view.shardMap();
         Member member = result.member();
         boolean isLive = result.value() != null;
         NodeStatus status = Objects.requireNonNullElse(result.value(), NodeStatus.getDefaultInstance());
@@ -63,16 +64,20 @@ public record NodeSummary(
                 status.getClusterId().equals(shardMap.getClusterId()) && status.getMemberId() == member.getMemberId();
         boolean isRunning = status.getState() == NodeState.RUNNING;
         List<String> problems = new ArrayList<>();
+        String mismatch = ProtocolVersions.describeMismatch(view, member);
         if (!isLive) {
             problems.add(String.valueOf(result.failure()));
         } else if (!isRunning) {
-            problems.add("does not vote yet: " + status.getWaitingReason());
+            problems.add("does not vote yet: " + Objects.requireNonNullElse(mismatch, status.getWaitingReason()));
             if (status.getIsDiskFull()) {
                 problems.add("disk is full");
             }
         } else if (!isMember) {
             problems.add("runs as member %d of cluster %s".formatted(status.getMemberId(), status.getClusterId()));
         } else {
+            if (mismatch != null) {
+                problems.add(mismatch);
+            }
             addProblems(problems, shardMap, status);
         }
         if (member.getIsAbandoned()) {

@@ -12,6 +12,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
+import io.kopra.cli.admin.ProtocolVersions;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
@@ -122,9 +123,8 @@ public final class NodeCommand {
     }
 
     /** A recovery waits for each survivor, which may hold the only copy of a commit. Only another one gives that up. */
-    static void checkRecoveryIsUnaffected(View view, MembershipChange.Builder change) {
+    private static void checkRecoveryIsUnaffected(View view, String nodeName) {
         ShardMap shardMap = view.shardMap();
-        String nodeName = change.hasReplace() ? change.getReplace().getNodeName() : change.getDecommission();
         Member member = ShardRecords.findMemberByName(shardMap, nodeName);
         if (member != null
                 && !view.hasData(member)
@@ -155,7 +155,6 @@ public final class NodeCommand {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
                 View view = admin.fetchView();
                 MembershipChange.Builder change = createChange(admin, view);
-                checkRecoveryIsUnaffected(view, change);
                 ShardMap changed = admin.submitChange(view, change);
                 return describeNodes(
                         waits
@@ -205,6 +204,7 @@ public final class NodeCommand {
 
         @Override
         MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
+            checkRecoveryIsUnaffected(view, nodeName);
             return MembershipChange.newBuilder().setDecommission(nodeName);
         }
     }
@@ -219,6 +219,7 @@ public final class NodeCommand {
 
         @Override
         MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException {
+            checkRecoveryIsUnaffected(view, nodeName);
             return MembershipChange.newBuilder()
                     .setReplace(Replacement.newBuilder()
                             .setNodeName(nodeName)
@@ -252,6 +253,14 @@ public final class NodeCommand {
                         .map(name -> getMemberWithData(view, name))
                         .filter(member -> !view.isServing(member))
                         .toList();
+                for (Member member : members) {
+                    String mismatch = ProtocolVersions.describeMismatch(view, member);
+                    if (mismatch != null) {
+                        throw new CommandException(
+                                "INVALID_REQUEST",
+                                "Node %s cannot be forced: %s".formatted(member.getNodeName(), mismatch));
+                    }
+                }
                 if (!acceptsDataLoss && !members.isEmpty()) {
                     throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(view, members));
                 }

@@ -56,6 +56,27 @@ class ClusterStatusTest {
     }
 
     @Test
+    void reportsAProtocolMismatchInsteadOfSuggestingForceStart() {
+        ClusterStatus status = summarizeCluster(
+                SHARD_MAP,
+                Set.of("a1"),
+                node -> node.setPeerProtocolVersion(5)
+                        .setState(NodeState.STARTING)
+                        .setWaitingReason("It needs `kopra node force-start`"));
+
+        assertThat(status.nodes().getLast().problems())
+                .singleElement()
+                .asString()
+                .contains("peer protocol version", "[a2, b1, b2, c1]")
+                .doesNotContain("force-start");
+        assertThat(status.nodes().get(1).problems())
+                .singleElement()
+                .asString()
+                .contains("peer protocol version", "[c2]");
+        assertThat(status.nodes().getFirst().problems()).containsExactly("refused");
+    }
+
+    @Test
     void namesTheProceduresThatALiveNodeLacks() {
         ClusterStatus status =
                 summarizeCluster(SHARD_MAP, Set.of("a1", "a2", "b1", "b2"), node -> node.addProcedureNames("transfer"));

@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
-import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
-import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.MembershipAdmin;
@@ -41,11 +39,20 @@ class UnfinishedRecoveryTest {
     @Test
     void refusalToReplaceAFailedSurvivorNamesTheCommandThatGivesItUp() {
         View view = new View(SHARD_MAP, Map.of());
+        NodeCommand.Replace replace = new NodeCommand.Replace();
+        NodeCommand.Decommission decommission = new NodeCommand.Decommission();
+        replace.nodeName = "c1";
+        decommission.nodeName = "c1";
+        try (AdminClient client =
+                new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
+            MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
 
-        assertThatThrownBy(() -> NodeCommand.checkRecoveryIsUnaffected(view, createReplacement("c1")))
-                .hasMessageContaining("`kopra node recover c1`");
-        assertThatCode(() -> NodeCommand.checkRecoveryIsUnaffected(view, createReplacement("a1")))
-                .doesNotThrowAnyException();
+            assertThatThrownBy(() -> replace.createChange(admin, view)).hasMessageContaining("`kopra node recover c1`");
+            assertThatThrownBy(() -> decommission.createChange(admin, view))
+                    .hasMessageContaining("`kopra node recover c1`");
+            decommission.nodeName = "a1";
+            assertThatCode(() -> decommission.createChange(admin, view)).doesNotThrowAnyException();
+        }
     }
 
     @Test
@@ -95,10 +102,6 @@ class UnfinishedRecoveryTest {
             assertThatThrownBy(() -> command.createChange(admin, view))
                     .hasMessageContaining("c1 answers and has its data");
         }
-    }
-
-    private static MembershipChange.Builder createReplacement(String nodeName) {
-        return MembershipChange.newBuilder().setReplace(Replacement.newBuilder().setNodeName(nodeName));
     }
 
     private static Member createMember(int memberId, String nodeName, MemberState state) {

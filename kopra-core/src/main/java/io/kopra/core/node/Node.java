@@ -275,6 +275,7 @@ public final class Node implements CallHandler {
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setNodeName(runtime.settings().nodeName())
                 .setAddress(runtime.settings().address())
+                .setPeerProtocolVersion(Network.PROTOCOL_VERSION)
                 .setState(getState())
                 .addAllProcedureNames(procedureNames)
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())

@@ -35,6 +35,16 @@ class ProvisionalMapsTest {
     }
 
     @Test
+    void secondJumpDoesNotReplaceALaterConfirmedMap() {
+        ShardMap jumpedAgain = ProvisionalMaps.markProvisional(
+                JUMPED_MAP, createMap(JUMPED_MAP.getVersion() + 1, 1), WALL_MILLIS + 60_000);
+
+        ShardMap selected = ProvisionalMaps.selectMap(createMap(7, 2), jumpedAgain);
+
+        assertThat(selected.getShards(0).getMemberIdsList()).containsExactly(2);
+    }
+
+    @Test
     void confirmedMapReplacesTheLostBranch() {
         ShardMap confirmed = ProvisionalMaps.markConfirmed(JUMPED_MAP);
 

@@ -23,6 +23,7 @@ for the event loop (one for each peer), 61 of unsent frames, 20 of calls, 16 of 
 | Five sites, links of 10 MB/s, large and small writes, large scans | An exit at 301 MiB; 291 | 316 | 244, 235, 258, 283 |
 | The same with a heap of 250 or 280 MiB | Not run | Three exits at 250 | One exit at 280 |
 | Five sites lead large writes, one is paused | 267 | 266 | 191 |
+| Five sites lead large and small writes for 50 s, and are paused in turn | 287; no exit | Not run | 244 |
 | Five sites lead large writes, with a heap of 250 or 280 MiB | Not run | Three exits at 250 | No exit at 280; 231 |
 | Three sites lead large writes for 30 s | 237; 155 commits | Not run | 209; 157 commits |
 | One site leads large writes for 30 s | 150; 178 commits | Not run | 137; 177 commits |

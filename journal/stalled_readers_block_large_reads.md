@@ -24,7 +24,7 @@ they stayed connected. The error blamed the healthy client, and `request_errors_
 **Other places.**
 - A client that reads nothing from its socket, such as a paused process, is closed by `TCP_USER_TIMEOUT` after 50 s. That covers framed streams, which have no windows of their own.
   A plain socket pair with a timeout of 3 s showed that Linux applies it to a zero window; it was not measured on a node.
-- Health and reflection responses count as unsent until their stream ends, even once read. By reading, a client that keeps one reflection stream open for thousands of requests can still fill the budget. Not changed.
+- Health and reflection responses counted as unsent even once read: [reflection_responses_stay_unsent](reflection_responses_stay_unsent.md).
 - The Java client does not try another site after this error. It retries at the same node.
 
 **Cost.** Large reads can still be refused for about 11 s after the streams stall. A client that consumes less than its library's window update (half of the window in grpc-java) in 10 s looks the same as one that has

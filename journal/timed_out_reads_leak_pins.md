@@ -23,7 +23,7 @@ slot on demand, as one of a closed connection does. It does not expire, so a par
 of its own: as a plain read it would move the pin back from a connection that has since taken it over.
 The Java client releases the pins that reach no reader, and repeats a release for a minute in the background.
 
-**Remains.** A gRPC client that gives up a first read which its own node then answers cannot learn the id. That pin stays until its connection closes, or for 10 minutes.
+**Remains.** A gRPC client that gives up a first read which its own node has [already answered](cancelled_grpc_read_leaks_pin.md) cannot learn the id. That pin stays until its connection closes, or for 10 minutes.
 
 **Cost.** One message for a read-only transaction that is open when the timer fires.
 

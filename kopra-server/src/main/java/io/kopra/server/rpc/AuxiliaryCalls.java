@@ -1,7 +1,11 @@
 package io.kopra.server.rpc;
 
+import io.grpc.Context;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
@@ -12,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the client calls that are not {@link DataCall}s: the shard map, health and reflection. A large request ends the
- * stream before it is decoded, and responses count as unsent until the stream ends.
+ * stream before it is decoded, and responses count as unsent until gRPC has written them or the stream ends.
  */
 final class AuxiliaryCalls extends ServerStreamTracer.Factory {
     static final int MAX_REQUEST_BYTES = 1 << 10;
@@ -23,6 +27,26 @@ final class AuxiliaryCalls extends ServerStreamTracer.Factory {
             io.grpc.reflection.v1alpha.ServerReflectionGrpc.SERVICE_NAME);
 
     private static final ServerStreamTracer NO_TRACER = new ServerStreamTracer() {};
+    private static final Context.Key<CallTracer> TRACER_KEY = Context.key("kopra-auxiliary-call-tracer");
+
+    /** Releases the unsent bytes of an auxiliary call whenever gRPC holds none of its responses. */
+    static <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
+        CallTracer tracer = TRACER_KEY.get();
+        if (tracer == null) {
+            return handler.startCall(call, headers);
+        }
+        call.setOnReadyThreshold(1);
+        return new SimpleForwardingServerCallListener<>(handler.startCall(call, headers)) {
+            @Override
+            public void onReady() {
+                if (call.isReady()) {
+                    tracer.releaseUnsentBytes();
+                }
+                super.onReady();
+            }
+        };
+    }
 
     @Override
     public ServerStreamTracer newServerStreamTracer(String fullMethodName, Metadata headers) {
@@ -39,6 +63,11 @@ final class AuxiliaryCalls extends ServerStreamTracer.Factory {
 
         private long requestBytes;
         private long responseBytes;
+
+        @Override
+        public Context filterContext(Context context) {
+            return context.withValue(TRACER_KEY, this);
+        }
 
         @Override
         public synchronized void serverCallStarted(ServerCallInfo<?, ?> call) {
@@ -70,9 +99,14 @@ final class AuxiliaryCalls extends ServerStreamTracer.Factory {
 
         @Override
         public synchronized void streamClosed(Status status) {
+            releaseUnsentBytes();
+            connection = null;
+        }
+
+        synchronized void releaseUnsentBytes() {
             if (connection != null) {
                 connection.addUnsentBytes(-responseBytes);
-                connection = null;
+                responseBytes = 0;
             }
         }
     }

@@ -2,7 +2,9 @@ package io.kopra.server.rpc;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
@@ -289,11 +291,28 @@ public final class RequestQueue {
             }
         }
 
+        /** Releases a pin whose id is only in {@code discardedResponse}, so that no client can release it. */
+        private void releaseCreatedPin(Call call, Response discardedResponse) {
+            long pinId = discardedResponse.getPinId();
+            if (pinId != 0 && pinId != call.getRequest().getRead().getPinId()) {
+                Request.Builder release = Request.newBuilder()
+                        .setGroupId(call.getRequest().getGroupId())
+                        .setRead(ReadRequest.newBuilder()
+                                .setConsistency(Consistency.PINNED)
+                                .setPinId(pinId)
+                                .setReleasesPin(true));
+                callHandler.submitCall(call.toBuilder().setRequest(release).build(), _ -> {});
+            }
+        }
+
         private void runCall(Call call) {
             Request.OperationCase operation = call.getRequest().getOperationCase();
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
             callHandler.submitCall(call, response -> {
+                if (sink.isClosed()) {
+                    releaseCreatedPin(call, response);
+                }
                 Response sentResponse = sink.acceptResponse(response);
                 metrics.recordResponse(operation, sentResponse, arrivalNanos);
                 if (sentResponse.hasError() && !response.hasError()) {

@@ -47,6 +47,10 @@ final class ResponseSink {
         receiver = null;
     }
 
+    boolean isClosed() {
+        return receiver == null;
+    }
+
     /** Passes {@code response} on, or an error if it is large and there is no room. Returns what the client gets. */
     Response acceptResponse(Response response) {
         Receiver openReceiver = receiver;

@@ -91,6 +91,7 @@ public final class RpcServer {
                 .permitKeepAliveWithoutCalls(true)
                 .addStreamTracerFactory(unfinishedMessages)
                 .addStreamTracerFactory(new AuxiliaryCalls())
+                .intercept(AuxiliaryCalls::interceptCall)
                 .addTransportFilter(grpcConnections)
                 .addService(requireRole(Role.CLIENT, services.kopra().bindService()))
                 .addService(requireRole(Role.CLIENT, health.getHealthService().bindService()))

@@ -24,6 +24,7 @@ import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Response;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class KopraServiceTest {
     private static final ByteString ONE_MIB = ByteString.copyFrom(new byte[1 << 20]);
+    private static final long PIN_ID = 8;
 
     private StubServer server;
     private Channel channel;
@@ -350,6 +352,55 @@ class KopraServiceTest {
                 .build());
         assertThat(reflection.read().getFileDescriptorResponse().getFileDescriptorProtoCount())
                 .isPositive();
+    }
+
+    @Test
+    void releasesTheBytesOfSentResponsesWhileHealthAndReflectionStreamsAreOpen() throws Exception {
+        var health = HealthGrpc.newBlockingV2Stub(channel).watch(HealthCheckRequest.getDefaultInstance());
+        assertThat(health.read().getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+        server.rpcServer.setServing(true);
+        assertThat(health.read().getStatus()).isEqualTo(ServingStatus.SERVING);
+        var reflection = ServerReflectionGrpc.newBlockingV2Stub(channel).serverReflectionInfo();
+        for (int index = 0; index < 3; index++) {
+            reflection.write(ServerReflectionRequest.newBuilder()
+                    .setFileContainingSymbol(KopraGrpc.SERVICE_NAME)
+                    .build());
+            assertThat(reflection.read().hasFileDescriptorResponse()).isTrue();
+        }
+
+        waitUntil("unsentBytes is 0", () -> server.kopraService.getUnsentBytes() == 0);
+    }
+
+    @Test
+    void releasesOnlyThePinThatACancelledReadCreated() throws Exception {
+        assertThat(listPinsReleasedAfterCancellation(ReadRequest.newBuilder().setPinId(PIN_ID)))
+                .isEmpty();
+        assertThat(listPinsReleasedAfterCancellation(ReadRequest.newBuilder().setCreatesPin(true)))
+                .containsExactly(PIN_ID);
+    }
+
+    /** Cancels {@code read} before the protocol answers it with {@link #PIN_ID}. */
+    private List<Long> listPinsReleasedAfterCancellation(ReadRequest.Builder read) throws Exception {
+        BlockingQueue<Runnable> responders = new LinkedBlockingQueue<>();
+        server.callHandler = (call, onResponse) -> responders.add(() -> onResponse.accept(
+                StubServer.createResponse(call).setPinId(PIN_ID).build()));
+        var response = KopraGrpc.newFutureStub(channel)
+                .execute(Request.newBuilder().setRead(read).build());
+        Runnable responder = takeNext(responders);
+        response.cancel(true);
+        // The server handles the frames of one connection in order, so this returns after the cancellation.
+        stub.getShardMap(GetShardMapRequest.getDefaultInstance());
+        CountDownLatch responded = new CountDownLatch(1);
+        server.reactor.submitEvent(Priority.LIVE, () -> {
+            responder.run();
+            responded.countDown();
+        });
+        responded.await();
+        return server.calls.stream()
+                .map(call -> call.getRequest().getRead())
+                .filter(ReadRequest::getReleasesPin)
+                .map(ReadRequest::getPinId)
+                .toList();
     }
 
     static RequestBatch createBatch(long firstId, int requestCount) {

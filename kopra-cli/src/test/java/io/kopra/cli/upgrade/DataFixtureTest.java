@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(ints = {1, 3, 4})
+@ValueSource(ints = {1, 3, 4, 5})
 class DataFixtureTest {
     @Parameter
     int formatVersion;
@@ -71,7 +71,7 @@ class DataFixtureTest {
         cluster.forceStartNodes("a", "b");
 
         assertCommittedData("a", 2);
-        assertThat(directory.resolve("a/FORMAT")).hasContent("kopra-data 5");
+        assertThat(directory.resolve("a/FORMAT")).hasContent("kopra-data 6");
     }
 
     @Test
@@ -83,9 +83,9 @@ class DataFixtureTest {
 
     @Test
     void refusesAnUnknownFormatVersionByNameAndKeepsTheData() throws IOException {
-        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 6\n");
+        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 7\n");
 
-        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 6", "kopra-data 5");
+        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 7", "kopra-data 6");
         assertThat(directory.resolve("a/data/wal")).isNotEmptyDirectory();
     }
 

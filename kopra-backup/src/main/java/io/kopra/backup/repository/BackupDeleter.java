@@ -47,27 +47,19 @@ public record BackupDeleter(Repository repository) {
         if (isFinished) {
             checkNoBackupIsRunning(catalog);
         }
-        Set<String> ignoredIds = new HashSet<>();
         try {
             repository.putMarker(Repository.DELETED + "/" + backupId);
         } catch (UncheckedIOException _) {
-            boolean hasIdMarker = markedIds.contains(backupId);
-            // Nothing can restore or reuse a backup with a damaged manifest, so that can stay in place of the marker.
-            boolean keepsDamagedManifest =
-                    !hasIdMarker && isFinished && repository.findIntactManifest(catalog, backupId) == null;
-            deleteWithoutTombstone(backupId, hasIdMarker, keepsDamagedManifest);
-            if (keepsDamagedManifest) {
-                ignoredIds.add(backupId);
-            }
+            deleteWithoutTombstone(backupId, markedIds.contains(backupId));
         }
         removeDeletedBackups();
-        if (!ignoredIds.contains(backupId) && repository.hasBackup(backupId)) {
+        if (repository.hasBackup(backupId)) {
             throw new BackupException(
                     "UNAVAILABLE", "Backup %s finished during its delete; repeat the delete".formatted(backupId));
         }
         int packCount;
         try {
-            packCount = removeUnusedPacks(ignoredIds);
+            packCount = removeUnusedPacks();
         } catch (BackupException exception) {
             if (Thread.currentThread().isInterrupted()) {
                 throw exception;
@@ -85,16 +77,16 @@ public record BackupDeleter(Repository repository) {
         return new Result(backupId, packCount, null);
     }
 
-    private void deleteWithoutTombstone(String backupId, boolean hasIdMarker, boolean keepsDamagedManifest) {
+    private void deleteWithoutTombstone(String backupId, boolean hasIdMarker) {
         // First, because a command checks its started manifest after it has written the finished one.
         repository.store().deleteObject(Repository.STARTED + "/" + backupId);
         if (!hasIdMarker) {
-            // Without its indexes, an intact finished manifest is ignored, so it can stay in place of the marker.
+            // Without its indexes, a finished manifest is ignored, so it can stay in place of the marker.
             deleteObjects(repository.listIndexNames().stream()
                     .filter(name -> name.backupId().equals(backupId))
                     .map(IndexName::formatName));
         }
-        if (hasIdMarker || (!keepsDamagedManifest && repository.hasBackup(backupId))) {
+        if (hasIdMarker || repository.hasBackup(backupId)) {
             repository.store().deleteObject(Repository.FINISHED + "/" + backupId);
         }
     }
@@ -138,22 +130,19 @@ public record BackupDeleter(Repository repository) {
                 .map(IndexName::formatName));
     }
 
-    /**
-     * Returns their number. Throws {@link BackupException} before it removes any, if it is in doubt. It does not read the
-     * finished manifests of {@code ignoredIds}.
-     */
-    private int removeUnusedPacks(Set<String> ignoredIds) {
+    /** Returns their number. Throws {@link BackupException} before it removes any, if it is in doubt. */
+    private int removeUnusedPacks() {
         // Before the packs, so that a pack that they name and that is not listed is gone for good.
         List<Long> earlierListIds = repository.listNumbers(Repository.GARBAGE);
         List<Long> damagedPackIds = repository.listNumbers(Repository.DAMAGED);
         Set<Long> remainingIds = repository.listPackSizes().keySet();
         Set<Long> unusedIds = new HashSet<>(remainingIds);
         Set<IndexName> readNames = new HashSet<>();
-        excludeUsedPacks(unusedIds, readNames, ignoredIds);
+        excludeUsedPacks(unusedIds, readNames);
         if (!unusedIds.isEmpty()) {
             String listName = Repository.formatNumberedName(Repository.GARBAGE, new SecureRandom().nextLong());
             try {
-                confirmUnusedPacks(listName, unusedIds, readNames, ignoredIds);
+                confirmUnusedPacks(listName, unusedIds, readNames);
             } catch (BackupException exception) {
                 repository.store().deleteObject(listName);
                 throw exception;
@@ -172,15 +161,14 @@ public record BackupDeleter(Repository repository) {
     }
 
     /** Removes from {@code packIds} each pack that a backup uses, or with which one can still finish. */
-    private void confirmUnusedPacks(
-            String listName, Set<Long> packIds, Set<IndexName> readNames, Set<String> ignoredIds) {
+    private void confirmUnusedPacks(String listName, Set<Long> packIds, Set<IndexName> readNames) {
         try {
             repository.putMessage(
                     listName, GarbageList.newBuilder().addAllPackIds(packIds).build());
         } catch (UncheckedIOException exception) {
             // A backup that starts after the second catalog uses only new packs, and those of the backups in it.
             Set<String> backupIds = listIdsIfAllFinished(exception);
-            excludeUsedPacks(packIds, readNames, ignoredIds);
+            excludeUsedPacks(packIds, readNames);
             if (!listIdsIfAllFinished(exception).equals(backupIds)) {
                 throw new BackupException(
                         "UNAVAILABLE",
@@ -189,7 +177,7 @@ public record BackupDeleter(Repository repository) {
             }
             return;
         }
-        excludeUsedPacks(packIds, readNames, ignoredIds);
+        excludeUsedPacks(packIds, readNames);
     }
 
     /** Unlike {@link #checkNoBackupIsRunning}, assumes that any unfinished backup is running. */
@@ -216,21 +204,19 @@ public record BackupDeleter(Repository repository) {
      * Removes the packs of every index outside {@code readNames} from {@code packIds}. That includes an index that no
      * manifest names, which a command that is about to finish the backup may have chosen.
      */
-    private void excludeUsedPacks(Set<Long> packIds, Set<IndexName> readNames, Set<String> ignoredIds) {
+    private void excludeUsedPacks(Set<Long> packIds, Set<IndexName> readNames) {
         try {
-            excludeIndexedPacks(packIds, readNames, ignoredIds);
+            excludeIndexedPacks(packIds, readNames);
         } catch (UncheckedIOException exception) {
             throw new BackupException("IO_ERROR", "A manifest or index is unreadable: " + exception.getMessage());
         }
     }
 
-    private void excludeIndexedPacks(Set<Long> packIds, Set<IndexName> readNames, Set<String> ignoredIds) {
+    private void excludeIndexedPacks(Set<Long> packIds, Set<IndexName> readNames) {
         Set<IndexName> names = new HashSet<>(repository.listIndexNames());
         Repository.Catalog catalog = repository.readCatalog();
         checkNoBackupIsRunning(catalog);
-        catalog.finishedIds().stream()
-                .filter(backupId -> !ignoredIds.contains(backupId))
-                .forEach(backupId -> addNamedIndexes(backupId, names));
+        catalog.finishedIds().forEach(backupId -> addNamedIndexes(backupId, names));
         for (IndexName name : names) {
             if (!catalog.deletedIds().contains(name.backupId()) && readNames.add(name)) {
                 PartitionIndex index = repository.findIndex(name);

@@ -113,8 +113,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     /** Returns whether the backup was started here, and is not deleted. */
     public boolean hasBackup(String backupId) {
         // In this order, because a delete removes the tombstone last.
-        return !hasObject(DELETED, backupId)
-                && (hasObject(STARTED, backupId) || (hasObject(FINISHED, backupId) && !lacksNamedIndex(backupId)));
+        return !hasObject(DELETED, backupId) && (hasObject(STARTED, backupId) || !lacksNamedIndex(backupId));
     }
 
     /** Returns whether the finished manifest arrived after a delete had removed the started one and an index. */
@@ -123,11 +122,25 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         return hasStartedManifest != null && !hasStartedManifest && lacksNamedIndex(backupId);
     }
 
-    /** Returns false if the finished manifest is absent or damaged. */
+    /**
+     * Returns true if the finished manifest is absent. A damaged or unreadable one names at least one index, so it lacks
+     * that if the backup has none.
+     */
     private boolean lacksNamedIndex(String backupId) {
-        BackupManifest manifest = BackupException.findIntact(() -> findManifest(FINISHED, backupId));
-        return manifest != null
-                && Partition.listPartitions(manifest).stream()
+        BackupManifest manifest;
+        try {
+            manifest = findManifest(FINISHED, backupId);
+        } catch (BackupException | UncheckedIOException exception) {
+            if (listIndexNames().stream().noneMatch(name -> name.backupId().equals(backupId))) {
+                return true;
+            }
+            if (exception instanceof BackupException backupException && backupException.isDamage()) {
+                return false;
+            }
+            throw exception;
+        }
+        return manifest == null
+                || Partition.listPartitions(manifest).stream()
                         .map(partition ->
                                 IndexName.getName(manifest, partition.index()).formatName())
                         .anyMatch(name -> store.readRange(name, 0, 1) == null);

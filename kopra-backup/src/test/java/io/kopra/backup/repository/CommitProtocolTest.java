@@ -349,6 +349,33 @@ class CommitProtocolTest {
     }
 
     @Test
+    void deletesWithoutWritesRemoveTwoDamagedBackupsWithoutIdMarkers() {
+        List<String> backupIds = List.of(OLDEST_ID, BASE_ID);
+        for (String backupId : backupIds) {
+            store.deleteObject("ids/" + backupId);
+            store.putObject("finished/" + backupId, ByteString.copyFromUtf8("damaged"));
+        }
+
+        assertThat(deleteWithoutWrites(repository, OLDEST_ID).keptPacksReason()).contains(BASE_ID);
+        assertThat(repository.readCatalog().ids()).containsExactly(BASE_ID);
+        assertThat(deleteWithoutWrites(repository, BASE_ID).keptPacksReason()).isNull();
+
+        assertThat(repository.readCatalog().ids()).isEmpty();
+        assertThat(repository.listPackSizes()).isEmpty();
+    }
+
+    @Test
+    void deleteWithoutWritesRemovesAnUnreadableBackupWithoutAnIdMarker() {
+        store.deleteObject("ids/" + OLDEST_ID);
+        Repository failing =
+                new Repository(new FailingStore(store, _ -> false, name -> name.equals("finished/" + OLDEST_ID)));
+
+        assertThat(deleteWithoutWrites(failing, OLDEST_ID).deletedPackCount()).isEqualTo(PARTITION_COUNT);
+
+        checkBackups();
+    }
+
+    @Test
     void repeatFreesThePacksThatADeleteWithoutWritesHasKept() {
         Repository failing = new Repository(new FailingStore(store, _ -> false, name -> name.startsWith("indexes/")));
         assertThat(deleteWithoutWrites(failing, OLDEST_ID).keptPacksReason()).contains("bad sector");

@@ -12,6 +12,7 @@ import io.kopra.core.paxos.Replicator;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Fetch;
+import io.kopra.core.proto.Learn;
 import io.kopra.core.proto.Mark;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.GroupMessenger;
@@ -120,8 +121,49 @@ public final class Repairer {
         }
     }
 
+    /** See {@link LeaderChoice#lacksSpaceToCatchUp}. */
+    public boolean lacksSpaceToCatchUp(Replica replica) {
+        return leaderChoice.lacksSpaceToCatchUp(replica);
+    }
+
+    /** Other sites may keep choosing a replica that has refused {@code learn}, until a current one has the highest ballot. */
+    public void requestElectionIfRefused(Replica replica, Learn learn) {
+        if (!learn.getIsBackground()
+                && lacksSpaceToCatchUp(replica)
+                && runtime.getNowNanos() >= replica.getActivity().nextElectionRequestNanos) {
+            replica.getActivity().nextElectionRequestNanos =
+                    runtime.getNowNanos() + runtime.intervals().getRetryNanos();
+            replicaLog.logPromiseIfHigher(replica, learn.getPromisedBallot());
+            requestElection(replica, 0);
+        }
+    }
+
+    /** Has the first row site outside {@code declinedSites} that can catch up lead the group. Each hop adds a declined site. */
+    private void requestElection(Replica replica, int declinedSites) {
+        VoterSet voters = localVoter.getVoters(replica);
+        if (replica.hasRows()
+                && Placements.isRowSite(replica.getPlacement(), localVoter.getSite())
+                && !lacksSpaceToCatchUp(replica)) {
+            leadGroup(replica, voters);
+            return;
+        }
+        int site = leaderChoice.chooseLeaderSite(replica, voters, declinedSites);
+        if (site == localVoter.getSite()) {
+            leadGroup(replica, voters);
+        } else if (site != LeaderChoice.NO_SITE) {
+            Fetch.Builder fetch = Fetch.newBuilder()
+                    .setRequestsElection(true)
+                    .setDeclinedSites(declinedSites | SiteSets.of(localVoter.getSite()));
+            learner.sendFetch(replica, site, fetch);
+        }
+    }
+
     public void handleFetch(Replica replica, int site, Fetch fetch) {
         replicaLog.logPromiseIfHigher(replica, fetch.getPromisedBallot());
+        if (fetch.getRequestsElection()) {
+            requestElection(replica, fetch.getDeclinedSites());
+            return;
+        }
         if (isLaggingCandidate(replica, site, fetch) && isCurrentFullReplica(replica)) {
             leadGroup(replica, localVoter.getVoters(replica));
         }

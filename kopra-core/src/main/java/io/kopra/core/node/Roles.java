@@ -399,7 +399,10 @@ final class Roles {
                 fullDiskBypass.handleFetch(replica, message.getFetch());
                 repairer.handleFetch(replica, site, message.getFetch());
             }
-            case LEARN -> learner.handleLearn(replica, site, message.getLearn());
+            case LEARN -> {
+                learner.handleLearn(replica, site, message.getLearn());
+                repairer.requestElectionIfRefused(replica, message.getLearn());
+            }
             case POSITION_QUERY -> currentReads.handleQuery(replica, site, message.getPositionQuery());
             case POSITION_REPLY -> currentReads.handleReply(replica, voters, site, message.getPositionReply());
             case SNAPSHOT_REQUEST -> snapshotSender.handleRequest(replica, site, message.getSnapshotRequest());

@@ -11,6 +11,7 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.StorageStall;
+import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
@@ -57,6 +58,15 @@ public final class LeaderChoice {
                 && leases.hasMajorityGrant(voters);
     }
 
+    /** Returns whether the full disk has recently refused the entries that follow the replica's commit position. */
+    public boolean lacksSpaceToCatchUp(Replica replica) {
+        Activity activity = replica.findActivity();
+        return activity != null
+                && activity.refusalCommitPosition == replica.getCommitPosition()
+                && runtime.getNowNanos() < activity.refusalEndNanos
+                && runtime.isDiskFull();
+    }
+
     /**
      * Returns the site of the highest known ballot if it can lead; otherwise the first that can among the home and the
      * other full sites in order of distance; otherwise any live site, since a demoted one may still have rows. A full site with
@@ -65,7 +75,7 @@ public final class LeaderChoice {
     public int chooseLeaderSite(Replica replica, VoterSet voters, int declinedSites) {
         int ownSite = topology.getSite();
         int eligibleSites = topology.getStorageSites() & ~declinedSites;
-        if (!replica.hasRows()) {
+        if (!replica.hasRows() || lacksSpaceToCatchUp(replica)) {
             eligibleSites = SiteSets.remove(eligibleSites, ownSite);
         }
         int liveSites = voters.getLiveSites() & eligibleSites;
@@ -75,12 +85,17 @@ public final class LeaderChoice {
         int healthySites = detector.isHealthy() ? liveSites : SiteSets.remove(liveSites, ownSite);
         int stalledSites = (healthySites & rowSites) == 0 ? findStalledSites(voters, eligibleSites & rowSites) : 0;
         int candidates = stalledSites == 0 ? preferSites(liveSites, rowSites) : stalledSites;
-        candidates = preferSites(candidates, ~voters.getSitesLackingProcedures());
+        int writableSites = voters.getWritableSites(runtime.isDiskFull());
+        // These may be unable to catch up, so neither procedures nor load are a reason to prefer them to the ballot's
+        // site.
+        int fullDiskSites = stalledSites == 0 ? liveSites & ~writableSites : 0;
+        candidates = preferSites(candidates, ~(voters.getSitesLackingProcedures() | fullDiskSites));
         if (stalledSites == 0) {
-            candidates = preferSites(candidates, voters.getWritableSites(runtime.isDiskFull()));
+            candidates = preferSites(candidates, writableSites);
             candidates = preferSites(candidates, healthySites);
         }
-        candidates = preferSites(candidates, ~shedding.findRelievedSites(voters, replica.getShard(), terms));
+        candidates = preferSites(
+                candidates, ~(shedding.findRelievedSites(voters, replica.getShard(), terms) | fullDiskSites));
         if (mayHaveOnlyRows(replica, voters) && SiteSets.contains(liveSites, ownSite)) {
             // Only a ballot shows that a site has rows; a successor's term does not. A row site takes the lead once it
             // has them.

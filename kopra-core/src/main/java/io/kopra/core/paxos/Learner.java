@@ -43,6 +43,9 @@ public final class Learner {
     /** A learned put is written to the WAL, to the retained entries and to the rows. */
     static final int DISK_BYTES_PER_LEARNED_BYTE = 3;
 
+    /** A replica that has refused needed entries tries again after this many lease durations. */
+    private static final int REFUSAL_LEASES = 2;
+
     private record ReplyKey(String groupId, long afterPosition) {}
 
     private final NodeRuntime runtime;
@@ -254,13 +257,20 @@ public final class Learner {
         }
         long replyBytes = learn.getSerializedSize();
         long lastPutPosition = learn.getIsBackground() ? missedLogs.getTargetPosition(replica) : Long.MAX_VALUE;
-        boolean hasSpace = DISK_BYTES_PER_LEARNED_BYTE * (unwrittenBytes + replyBytes)
-                <= runtime.environment().storage().getSpareBytes();
+        long spareBytes = runtime.environment().storage().getSpareBytes();
+        boolean hasSpace = DISK_BYTES_PER_LEARNED_BYTE * (unwrittenBytes + replyBytes) <= spareBytes;
         long previousPosition = replica.getCommitPosition();
         applyLearn(replica, site, limitToDeletes(learn, Math.max(previousPosition, hasSpace ? lastPutPosition : 0)));
         if (replica.getCommitPosition() > previousPosition) {
             unwrittenBytes += replyBytes;
             batches.runAfterWrite(() -> unwrittenBytes -= replyBytes);
+        } else if (!learn.getIsBackground()
+                && learn.getCommitPosition() > previousPosition
+                && DISK_BYTES_PER_LEARNED_BYTE * replyBytes > spareBytes) {
+            Activity activity = replica.getActivity();
+            activity.refusalCommitPosition = previousPosition;
+            activity.refusalEndNanos =
+                    runtime.getNowNanos() + REFUSAL_LEASES * runtime.intervals().leaseNanos();
         }
         if (learn.getIsBackground()) {
             missedLogs.handleLearn(replica, site, learn);

@@ -33,7 +33,10 @@ final class RowBytesEstimate {
         }
     }
 
-    private final TreeMap<Key, Integer> putBytesByKey = new TreeMap<>();
+    /** {@code storedBytes} is the size of the stored row that the put overwrites, or 0. */
+    private record Put(int rowBytes, int storedBytes) {}
+
+    private final TreeMap<Key, Put> putsByKey = new TreeMap<>();
 
     /** Where the stored rows have been counted as deleted. */
     private final RangeSet<Key> deletedRanges = TreeRangeSet.create();
@@ -42,6 +45,9 @@ final class RowBytesEstimate {
     private int deletedKeyBytes;
     private long changeBytes;
     private long peakBytes;
+
+    /** The overwritten rows that {@link #changeBytes} excludes. They keep their disk space until they are cleaned. */
+    private long overwrittenBytes;
 
     /** Returns whether the rows would be smaller than the stored ones. No more effects may be added then. */
     boolean freesSpace() {
@@ -58,17 +64,14 @@ final class RowBytesEstimate {
         for (EffectsCursor cursor = new EffectsCursor(effects); cursor.advanceMutation(); ) {
             Key key = Key.copyFrom(cursor.getKey());
             if (cursor.getKind() == Mutation.KindCase.PUT) {
-                addPut(key, key.bytes().size() + cursor.getValueBytes());
+                addPut(key, key.bytes().size() + cursor.getValueBytes(), storedRows);
                 continue;
             }
             boolean isRange = cursor.getKind() == Mutation.KindCase.DELETE_RANGE;
             Key end = Key.copyFrom(isRange ? cursor.getValue() : StoreKeys.createSuccessorKey(key.bytes()));
             if (key.compareTo(end) < 0) {
-                Map<Key, Integer> deletedPuts = putBytesByKey.subMap(key, end);
-                deletedPuts.forEach((putKey, rowBytes) -> {
-                    changeBytes -= rowBytes;
-                    putKeyBytes -= measureKey(putKey);
-                });
+                Map<Key, Put> deletedPuts = putsByKey.subMap(key, end);
+                deletedPuts.forEach(this::subtractPut);
                 deletedPuts.clear();
                 if (!isRange || deletedKeyBytes < MAX_KEY_BYTES) {
                     // Beyond this change, no later put of the same effects can turn it into growth.
@@ -78,14 +81,39 @@ final class RowBytesEstimate {
         }
     }
 
-    private void addPut(Key key, int rowBytes) {
-        Integer replacedBytes = putBytesByKey.replace(key, rowBytes);
-        if (replacedBytes == null && putKeyBytes < MAX_KEY_BYTES) {
-            putBytesByKey.put(key, rowBytes);
-            putKeyBytes += measureKey(key);
+    private void addPut(Key key, int rowBytes, GroupRows storedRows) {
+        Put replacedPut = putsByKey.remove(key);
+        if (replacedPut != null) {
+            subtractPut(key, replacedPut);
         }
-        changeBytes += rowBytes - (replacedBytes == null ? 0 : replacedBytes);
-        peakBytes = Math.max(peakBytes, changeBytes);
+        int storedBytes = replacedPut == null ? measureStoredRow(key, storedRows) : replacedPut.storedBytes();
+        if (replacedPut != null || putKeyBytes < MAX_KEY_BYTES) {
+            putsByKey.put(key, new Put(rowBytes, storedBytes));
+            putKeyBytes += measureKey(key);
+        } else {
+            // A later mutation of the key subtracts the stored row again, so this put must not count as a decrease.
+            storedBytes = Math.min(storedBytes, rowBytes);
+        }
+        changeBytes += rowBytes - storedBytes;
+        overwrittenBytes += storedBytes;
+        peakBytes = Math.max(peakBytes, changeBytes + overwrittenBytes);
+    }
+
+    private void subtractPut(Key key, Put put) {
+        changeBytes -= put.rowBytes() - put.storedBytes();
+        overwrittenBytes -= put.storedBytes();
+        putKeyBytes -= measureKey(key);
+    }
+
+    /** Returns 0 if the row is absent, or may have been counted as deleted. */
+    private int measureStoredRow(Key key, GroupRows storedRows) {
+        int[] rowBytes = {0};
+        if (deletedKeyBytes < MAX_KEY_BYTES && !deletedRanges.contains(key)) {
+            storedRows.readValue(
+                    key.bytes().toByteArray(),
+                    (_, _, valueBytes) -> rowBytes[0] = key.bytes().size() + valueBytes);
+        }
+        return rowBytes[0];
     }
 
     private void subtractStoredRows(Range<Key> range, GroupRows storedRows, long minChangeBytes) {

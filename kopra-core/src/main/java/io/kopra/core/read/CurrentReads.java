@@ -324,6 +324,11 @@ public final class CurrentReads {
                     replica.getAcceptedBallot(), Math.min(waiter.barrier.getPosition(), replica.getLastPosition()));
         }
         if (waiter.barrier.getPosition() > replica.getCommitPosition()
+                && waiter.call.getRequest().hasRead()
+                && repairer.lacksSpaceToCatchUp(replica)) {
+            return actions.add(waiter.call::routeAgain);
+        }
+        if (waiter.barrier.getPosition() > replica.getCommitPosition()
                 || requestJumpEntryIfNeeded(replica, waiter.call)) {
             return false;
         }

@@ -22,6 +22,12 @@ public final class Activity {
     /** Until this time, the group's entries become stable without the full replicas whose disks are full. */
     public long bypassEndNanos = Long.MIN_VALUE;
 
+    /** The commit position at which a full disk last refused entries that a request or a vote needed. */
+    public long refusalCommitPosition;
+
+    /** Until this time, that refusal excludes this site from the choice of a leader. */
+    public long refusalEndNanos = Long.MIN_VALUE;
+
     /** The earliest time of the next request for missing entries. */
     public long nextFetchNanos;
 
@@ -30,6 +36,9 @@ public final class Activity {
 
     /** The earliest time of the next election that a repair starts. */
     public long nextElectionNanos;
+
+    /** The earliest time of the next request that another site start an election. */
+    public long nextElectionRequestNanos;
 
     /** The commit position at this node's last election, and how many it has started there. */
     public long electionCommitPosition;

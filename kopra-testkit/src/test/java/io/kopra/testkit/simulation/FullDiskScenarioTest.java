@@ -221,6 +221,72 @@ class FullDiskScenarioTest {
         script.awaitSuccesses(List.of(deletion));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void candidateWithoutSpaceForMissedPutsBlocksNoRequest(int laggingCount, boolean startsWithRead) {
+        script.commitWrite(A);
+        for (int site : List.of(A, B).subList(0, laggingCount)) {
+            fillDisks(site);
+            script.getHardware(site).spareBytes = 0;
+        }
+        script.commitWrite(C);
+        fillDisks(B, C);
+        List<Runnable> restarts = Stream.of(A, B, C)
+                .skip(laggingCount)
+                .map(site -> script.getMachine(site).killProcess())
+                .toList();
+        script.runFor(2 * LEASE_NANOS);
+        long fullPosition = getCommitPosition(A);
+        script.submit(A, script.createWrite(GROUP_ID)).awaitResponse();
+        restarts.forEach(Runnable::run);
+        script.runFor(8 * LEASE_NANOS);
+
+        if (startsWithRead) {
+            for (int site : List.of(A, B, C, D, E)) {
+                assertThat(script.readCount(GROUP_ID, site)).isEqualTo(2);
+            }
+        }
+        assertThat(getCommitPosition(A)).isEqualTo(fullPosition);
+        deleteGroup();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void homeWithoutSpaceForMissedPutsBlocksNoFailover(boolean startsWithRead) {
+        script.commitWrite(A);
+        fillDisks(A);
+        script.getHardware(A).spareBytes = 0;
+        script.commitWrite(B);
+        int leaderSite = script.sentMessages.reversed().stream()
+                .filter(ScriptedCluster.SentMessage::isAccept)
+                .findFirst()
+                .orElseThrow()
+                .senderSite();
+        fillDisks(B, C);
+        Runnable _ = script.getMachine(leaderSite).killProcess();
+        script.runFor(4 * LEASE_NANOS);
+
+        if (startsWithRead) {
+            assertThat(script.readCount(GROUP_ID, D)).isEqualTo(2);
+        }
+        deleteGroup();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, 9, 10, true", "0, 20, 21, true", "45000, 0, 1, false"})
+    void missedOverwriteCountsAsItsChangeOfSize(int valueBytes, int startIndex, int endIndex, boolean freesSpace) {
+        putRows(0, 10);
+        fillDisks(C);
+        long fullPosition = getCommitPosition(C);
+        for (int index : List.of(0, 1, 2, 3, 0)) {
+            commitMutation(Mutations.createPut(createKey(index), ByteString.copyFrom(new byte[valueBytes])));
+        }
+        deleteRows(startIndex, endIndex);
+        script.runFor(RESCAN_NANOS);
+
+        assertThat(getCommitPosition(C) > fullPosition).isEqualTo(freesSpace);
+    }
+
     @Test
     void readsAnUnchangedMissedLogOnceInEachPause() {
         fillDisks(C);

@@ -15,7 +15,7 @@ A full repository refuses the tombstone. The delete removes the manifests and th
 [commit protocol](backup-commit-protocol.md) needs no new argument. A delete that completes also removes the markers of the other absent backups, whose packs it has freed.
 
 Backups of earlier releases have no marker. The next `create` writes theirs too. Until then, the delete of a finished one removes `started/ID` and the indexes, and keeps `finished/ID`
-to the end. Such a manifest was already ignored. A damaged one stays too, and only this delete ignores it: nothing can restore or reuse that backup. It was first thought that it had to go before its packs.
+to the end. Such a manifest was already ignored. A damaged one stays too, and [is ignored once its indexes are gone](two_damaged_manifests_block_full_repository.md): nothing can restore or reuse that backup. It was first thought that it had to go before its packs.
 
 ## Rejected options
 

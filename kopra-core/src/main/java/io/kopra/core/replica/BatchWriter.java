@@ -69,6 +69,7 @@ public final class BatchWriter {
     private long walBytes;
     private long heapBytes;
     private long unwrittenBytes;
+    private long writeProgressNanos;
     private int unwrittenReplicaCount;
     private String storeStall = "";
     private long nextStoreCheckNanos;
@@ -134,7 +135,15 @@ public final class BatchWriter {
 
     /** Returns whether peers should go around this node, because its WAL or its store has stopped. */
     public boolean isStalled() {
-        return isWalStalled() || !getStoreStall().isEmpty();
+        return isWalStalled() || !getStoreStall().isEmpty() || isStoreBlocked();
+    }
+
+    /** A full backlog refuses every write, so the node does not wait until its store counts as stuck. */
+    private boolean isStoreBlocked() {
+        return unwrittenBytes > 0
+                && isBacklogged()
+                && runtime.getNowNanos() - writeProgressNanos
+                        > runtime.intervals().leaseNanos();
     }
 
     public StorageStall getStorageStall() {
@@ -317,6 +326,7 @@ public final class BatchWriter {
         long backlogBytes = batchHeapBytes + UNWRITTEN_REPLICA_BYTES * unwrittenReplicaCount + overlayBytes;
         overlayBytes = 0;
         unwrittenReplicaCount = 0;
+        writeProgressNanos = unwrittenBytes == 0 ? runtime.getNowNanos() : writeProgressNanos;
         unwrittenBytes += backlogBytes;
         unsyncedSubmitNanos.add(runtime.getNowNanos());
         advanceRedoWindow(sequence, batchBytes, batchHeapBytes);
@@ -331,6 +341,7 @@ public final class BatchWriter {
         };
         Runnable onWritten = () -> {
             unwrittenBytes -= backlogBytes;
+            writeProgressNanos = runtime.getNowNanos();
             writtenSequence = sequence;
             afterWrite.forEach(Runnable::run);
         };

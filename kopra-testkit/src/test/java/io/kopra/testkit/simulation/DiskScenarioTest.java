@@ -14,6 +14,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.PeerStatus;
+import io.kopra.api.proto.Response;
 import io.kopra.storage.StallDetector;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Action;
@@ -202,6 +203,23 @@ class DiskScenarioTest {
             script.awaitSuccesses(List.of(script.submit(site, script.createRead(GROUP_ID))));
         }
         assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasPrepare());
+    }
+
+    @Test
+    void anotherSiteTakesOverFromAFullBacklogBeforeTheStoreCountsAsStuck() {
+        Runnable release = script.getHardware(A).hungStore.addHold();
+        Response response;
+        do {
+            Action action = script.testbed.registry().createAction(null, List.of(), List.of(), 900_000, 0);
+            response = script.submit(A, script.createWrite(GROUP_ID, action)).awaitResponse();
+        } while (!response.hasError()
+                && script.getMachine(A).getStatus().getStoreStall().isEmpty());
+        script.runFor(3 * LEASE_NANOS / 2);
+
+        script.awaitSuccesses(List.of(script.submit(B, script.createWrite(GROUP_ID))));
+        assertThat(script.getMachine(A).getStatus().getStoreStall()).isEmpty();
+        release.run();
+        script.auditCluster();
     }
 
     private void stallStores(Integer... sites) {

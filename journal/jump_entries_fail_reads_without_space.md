@@ -30,3 +30,11 @@ A complete fix must apply a jump with no write for each group. Fixing the stalle
 
 The first version passed, even with 256 groups. The simulator's exhausted disk stopped only the growth of the WAL, so checkpoints completed and its segments were reused.
 `SimulatedStore.setExhausted` now stops the checkpoints too. The random fault `DiskFaults.fillDisks` does not use it.
+
+## A failed attempt: a poll instead of an entry
+
+A leader without space asked every voter to confirm the group's last position, and answered the read at the position that the jump entry would later get. A second model reviewed it, and it was dropped before any real-process run:
+
+- It returned the position of an uncommitted entry, so two of the simulator's checks had to be relaxed.
+- By reading, a later snapshot read could give a lower position for the same rows.
+- It needed every voter, so the outage remained with one site down.

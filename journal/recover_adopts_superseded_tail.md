@@ -27,8 +27,8 @@ Rejected: dropping every tail whose ballot is below another survivor's promise. 
 
 ## Limits
 
-By reading, the second row misses two different entries with equal states, and a witness that has already dropped the entry. A state has the time of its newest transaction id, so it rarely repeats.
-Closing both would take a hash of its predecessor in every entry.
+The second row first missed two different entries with equal states. The guess that a state rarely repeats was wrong: see [recover_joins_tail_with_named_ids](recover_joins_tail_with_named_ids.md).
+By reading, it still misses a witness that has already dropped the entry.
 
 **Cost:** a replica that learns entries inside its tail compares them.
 

@@ -39,7 +39,8 @@ public final class Positions {
     }
 
     /**
-     * Returns what to add to {@code position} to reach {@code minPosition}: 0, or at least {@link #MIN_JUMP}. Throws
+     * Returns what to add to {@code position} to reach {@code minPosition}: 0, or at least {@link #MIN_JUMP}. A multiple of that step
+     * keeps apart two clusters that jump to the same {@code minPosition}, since their initial offsets differ. Throws
      * {@code INVALID_REQUEST} if {@code minPosition} is above {@link #MAX_MIN_POSITION}.
      */
     public static long computeJump(long position, long minPosition) {
@@ -48,6 +49,10 @@ public final class Positions {
                     ErrorCode.INVALID_REQUEST,
                     "min_position must be from 0 to 2^53: " + Long.toUnsignedString(minPosition));
         }
-        return position >= minPosition ? 0 : Math.max(MIN_JUMP, minPosition - position);
+        if (position >= minPosition) {
+            return 0;
+        }
+        long jump = (minPosition - position + MIN_JUMP - 1) / MIN_JUMP * MIN_JUMP;
+        return position + jump <= MAX_MIN_POSITION ? jump : Math.max(MIN_JUMP, minPosition - position);
     }
 }

@@ -11,6 +11,8 @@ public final class Ballots {
     /** The terms of an origin belong to the sites in turn, from the origin on. No cluster has more sites than this. */
     public static final int TERM_ROTATION = 8;
 
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
     private static final InternTable<Ballot> SHARED = new InternTable<>();
 
     private Ballots() {}
@@ -20,6 +22,14 @@ public final class Ballots {
                 ballot,
                 ((ballot.getRound() * 31 + ballot.getTerm()) * 31 + ballot.getIncarnation()) * 1021
                         + ballot.getMemberId());
+    }
+
+    /** Returns a hash that is the same in every process. Ballots that differ in only one field have different hashes. */
+    public static long hashBallot(Ballot ballot) {
+        long hash = ballot.getRound() * HASH_MULTIPLIER + ballot.getTerm();
+        hash = hash * HASH_MULTIPLIER + ballot.getSite();
+        hash = hash * HASH_MULTIPLIER + ballot.getMemberId();
+        return hash * HASH_MULTIPLIER + ballot.getIncarnation();
     }
 
     /** Returns the site that won the ballot's round by {@code Prepare}. */

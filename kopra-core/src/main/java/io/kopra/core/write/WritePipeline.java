@@ -409,7 +409,9 @@ public final class WritePipeline {
         Shard shard = topology.getShardMap().getShards(replica.getShard());
         int recoveryCount = shard.getRecoveryCount();
         long jumpSeconds = Math.max(state.getJumpSeconds(), shard.getJumpSeconds());
+        long ballotHash = Ballots.hashBallot(replica.getPromisedBallot());
         return state.getPlacement().equals(placement)
+                        && state.getBallotHash() == ballotHash
                         && state.getRecoveryCount() == recoveryCount
                         && state.getJumpSeconds() == jumpSeconds
                 ? state
@@ -417,6 +419,7 @@ public final class WritePipeline {
                         .setPlacement(placement)
                         .setRecoveryCount(recoveryCount)
                         .setJumpSeconds(jumpSeconds)
+                        .setBallotHash(ballotHash)
                         .build();
     }
 

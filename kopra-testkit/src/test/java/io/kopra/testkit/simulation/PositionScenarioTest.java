@@ -24,9 +24,12 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
+import io.kopra.testkit.simulation.workload.Action;
+import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,10 +138,29 @@ class PositionScenarioTest {
 
     @Test
     void recoveryDoesNotJoinTheTailOfOneSurvivorToADifferentEntryOfAnother() {
-        Runnable restart = stopLeaderWithTail();
+        assertRecoveryDiscardsSupersededTail(() -> script.createWrite(GROUP_ID));
+    }
+
+    /** A named id leaves no time in the group's state. */
+    @Test
+    void recoveryDistinguishesEntriesWithNamedIds() {
+        assertRecoveryDiscardsSupersededTail(() -> {
+            Action action = script.testbed.registry().createAction();
+            Request.Builder write = script.createWrite(GROUP_ID, action).toBuilder();
+            write.getCommitBuilder()
+                    .setTransactionId(
+                            ActionRegistry.encodeTransactionId(-1, action.id()).bytes());
+            return write.build();
+        });
+    }
+
+    private void assertRecoveryDiscardsSupersededTail(Supplier<Request> writes) {
+        Runnable restart = stopLeaderWithTail(writes);
         Runnable healMessages = script.dropMessages(
                 sent -> sent.body().groupId().equals(GROUP_ID) && sent.receiverSite() == B && sent.isAccept());
-        long position = script.commitWrite(C);
+        long position = script.awaitSuccesses(List.of(script.execute(C, writes.get())))
+                .getFirst()
+                .getPosition();
         submitWatch(B, position);
         script.runFor(LEASE_NANOS / 2);
         assertThat(script.describeReplica(GROUP_ID, B).getCommitPosition()).isEqualTo(position);
@@ -161,12 +183,16 @@ class PositionScenarioTest {
                 .isEqualTo(1);
     }
 
-    /** Kills A while only it has accepted five writes, and returns its restart. */
     private Runnable stopLeaderWithTail() {
+        return stopLeaderWithTail(() -> script.createWrite(GROUP_ID));
+    }
+
+    /** Kills A while only it has accepted five writes, and returns its restart. */
+    private Runnable stopLeaderWithTail(Supplier<Request> writes) {
         Runnable healMessages =
                 script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
         for (int writeCount = 0; writeCount < 5; writeCount++) {
-            script.submit(A, script.createWrite(GROUP_ID));
+            script.submit(A, writes.get());
         }
         script.runFor(LEASE_NANOS / 10);
         Runnable restart = script.getMachine(A).killProcess();

@@ -89,7 +89,7 @@ class FullDiskScenarioTest {
         long deletePosition = getCommitPosition(A);
         putRows(20, 21);
         restart.run();
-        script.runFor(RESCAN_NANOS);
+        script.runFor(5 * LEASE_NANOS);
 
         assertThat(getCommitPosition(C)).isEqualTo(deletePosition);
         assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isFalse();

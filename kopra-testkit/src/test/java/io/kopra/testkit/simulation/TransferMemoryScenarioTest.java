@@ -174,7 +174,10 @@ class TransferMemoryScenarioTest {
                 .distinct()
                 .count();
         // The budget is 1 MiB.
-        assertThat(tailCount * 200_000).as("bytes of other leaders' tails").isLessThan(2 * MIB);
+        assertThat(tailCount * 200_000)
+                .as("bytes of other leaders' tails")
+                .isPositive()
+                .isLessThan(2 * MIB);
     }
 
     @Test

@@ -56,6 +56,23 @@ class MappedDiskProofTest {
     }
 
     @Test
+    void nodesWithOneMemberIdKeepSeparateProofs() {
+        openProof(dataDirectory, 1).recordSync(7, 100);
+
+        DiskProof otherClusterProof = MappedDiskProof.openProof(otherDirectory);
+        otherClusterProof.selectMember("other-" + clusterId, 1, ADDRESS);
+        DiskProof otherAddressProof = MappedDiskProof.openProof(otherDirectory);
+        otherAddressProof.selectMember(clusterId, 1, "other-" + ADDRESS);
+
+        assertThat(otherClusterProof.getRunId())
+                .as("the run id in another cluster")
+                .isZero();
+        assertThat(otherAddressProof.getRunId())
+                .as("the run id at another address")
+                .isZero();
+    }
+
+    @Test
     void twoProcessesOfOneMemberNeverWriteOneFile() {
         DiskProof first = openProof(dataDirectory, 1);
         first.recordSync(7, 100);

@@ -22,10 +22,13 @@ A jump that would pass 2^53 is not rounded.
 
 ## Limit
 
-Two targets can still meet if their creation times differ by a multiple of 10^12 microseconds (11.6 days), to within one microsecond for each commit of a group. Neither knows of the other, and both must pass a position that is ahead of their clocks.
+Two targets can still meet if their creation times differ by a multiple of 10^12 microseconds (11.6 days), to within one microsecond for each commit of a group. Both must also jump to the same multiple, as they do if the backup is ahead of their clocks.
+
+This stays open. Neither cluster knows of the other, so a random or hashed offset would only move the collision to other pairs, with the same probability: about one in a million for a group with a million commits.
+A fix needs the cluster's id beside each base position. The Java client sends it, and another cluster refuses that client.
 
 **Cost:** such a jump is up to 10^12 longer.
 
 ## Tests
 
-`PositionsTest.twoClustersThatRestoreOneBackupKeepDifferentPositions`.
+`PositionsTest.twoClustersThatRestoreOneBackupKeepDifferentPositions`. `MapEditorTest.twoClustersCreatedOneMinimumJumpApartDifferAfterRestoringOneBackup` is expected to fail.

@@ -163,6 +163,24 @@ class MapEditorTest {
                 .isGreaterThan(computeOffset(applyJump(restoredMap, WALL_MILLIS + 60_000, 0)));
     }
 
+    @Test
+    @KnownBug(name = "two_restores_of_one_backup_reuse_positions", failure = "the offset of the second cluster")
+    void twoClustersCreatedOneMinimumJumpApartDifferAfterRestoringOneBackup() {
+        long backupPosition = Positions.chooseInitialOffset(WALL_MILLIS) + 20 * Positions.MIN_JUMP - 7;
+
+        assertThat(computeOffsetAfterRestore(WALL_MILLIS + Positions.MIN_JUMP / 1000, backupPosition))
+                .as("the offset of the second cluster")
+                .isNotEqualTo(computeOffsetAfterRestore(WALL_MILLIS, backupPosition));
+    }
+
+    private static long computeOffsetAfterRestore(long creationMillis, long backupPosition) {
+        MapEditor editor = new MapEditor(SHARD_MAP.toBuilder()
+                .setPositionOffset(Positions.chooseInitialOffset(creationMillis))
+                .build());
+        editor.raisePositionOffset(Positions.chooseRestorePosition(creationMillis, backupPosition));
+        return computeOffset(editor.buildMap());
+    }
+
     private static long computeOffsetAfterJump(long wallMillis) {
         return computeOffset(applyJump(SHARD_MAP, wallMillis, 0));
     }

@@ -28,7 +28,7 @@ first such jump, so groups of earlier releases keep the positions that they have
 | Current reads never go back while no commit is lost | They are linearizable in the log. It does not matter which node has which map |
 | Nor after a loss | A node that may have lost commits serves no current read before a jump. Then `CurrentReads` waits for the entry with that jump, which is [above the lost positions](rollback_jumps_positions_backwards.md), and asks the leader for it |
 | Lost positions stay refused | Writes are evaluated after that entry. Exact reads and watches, also of positions, wait for it. So no position from before the jump is accepted, even if a deposed leader's tail has given it to another entry |
-| A snapshot needs no majority | It shows the position that its entry has always had. A recovery changes a lost group's rows without an entry, so it applies the jump to the state that it installs (`CopyPage`) |
+| A snapshot needs no majority | It shows the position that its entry has always had. A recovery changes a lost group's rows without an entry, so it applies the jump to the state that it installs (`CopyPage`). A tail that commits after the jump [is hidden](recover_reuses_position_for_snapshot_reads.md) until the jump's entry |
 
 ## Rejected
 

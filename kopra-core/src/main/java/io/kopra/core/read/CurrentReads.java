@@ -99,7 +99,22 @@ public final class CurrentReads {
         this.leases = leases;
         this.replicator = replicator;
         this.repairer = repairer;
-        jumpEntries = new JumpEntries(runtime, submitter);
+        jumpEntries = new JumpEntries(runtime, submitter, this::mayNeedJumpEntry, this::renewBarriers);
+        replicaLog.addCommitListener((replica, _) -> {
+            if (needsJumpEntry(replica)) {
+                jumpEntries.enqueueRequest(replica.getGroupId());
+            }
+        });
+    }
+
+    /** Returns whether the replica's snapshot reads need a majority until the jump's entry commits. */
+    private boolean needsJumpEntry(Replica replica) {
+        return localVoter.mayHaveLostPosition(replica) && replica.hasRows() && localVoter.findVoters(replica) != null;
+    }
+
+    private boolean mayNeedJumpEntry(String groupId) {
+        Replica replica = replicas.findHeapReplica(groupId);
+        return replica == null || needsJumpEntry(replica);
     }
 
     /** Returns whether the replica may take the barrier for {@code call} from its own log and mark. */
@@ -134,6 +149,9 @@ public final class CurrentReads {
 
     /** A backup of the cluster reads every group, and takes no position as a base, so it needs no entry in each. */
     private boolean awaitsJumpEntry(Replica replica, PendingCall call) {
+        if (localVoter.mayHaveLostPosition(replica)) {
+            return true;
+        }
         return localVoter.lacksJump(replica)
                 && call.getRequest().getRead().getQueriesList().stream()
                         .noneMatch(query -> query.getExportGroup().getCutEpoch() != 0);
@@ -195,8 +213,7 @@ public final class CurrentReads {
         if (!awaitsJumpEntry(replica, call)) {
             return false;
         }
-        String groupId = replica.getGroupId();
-        jumpEntries.requestEntry(groupId, () -> renewBarriers(groupId));
+        jumpEntries.requestEntry(replica.getGroupId());
         return true;
     }
 

@@ -4,23 +4,44 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Asks the leaders of groups for the entry that applies their shard's latest position jump. */
 final class JumpEntries {
+    /** Queued requests start only while fewer are pending, so that they do not overload the node. */
+    private static final int MAX_PENDING_REQUESTS = 256;
+
+    private static final int MAX_QUEUED_REQUESTS = 16_384;
+
     private final NodeRuntime runtime;
     private final BiConsumer<Call, Consumer<Response>> submitter;
+    private final Predicate<String> isStillNeeded;
+    private final Consumer<String> onCommitted;
     private final Set<String> requestedGroupIds = new HashSet<>();
+    private final SequencedSet<String> queuedGroupIds = new LinkedHashSet<>();
 
-    JumpEntries(NodeRuntime runtime, BiConsumer<Call, Consumer<Response>> submitter) {
+    /**
+     * @param isStillNeeded tests the group id of a queued request before it starts
+     * @param onCommitted receives the group id of each successful request
+     */
+    JumpEntries(
+            NodeRuntime runtime,
+            BiConsumer<Call, Consumer<Response>> submitter,
+            Predicate<String> isStillNeeded,
+            Consumer<String> onCommitted) {
         this.runtime = runtime;
         this.submitter = submitter;
+        this.isStillNeeded = isStillNeeded;
+        this.onCommitted = onCommitted;
     }
 
-    /** Does nothing while an earlier request for the group is pending. A failed request does not run {@code onCommitted}. */
-    void requestEntry(String groupId, Runnable onCommitted) {
+    /** Does nothing while an earlier request for the group is pending. */
+    void requestEntry(String groupId) {
         if (!requestedGroupIds.add(groupId)) {
             return;
         }
@@ -34,8 +55,29 @@ final class JumpEntries {
                                 response -> runtime.timers().scheduleAfter(0, () -> {
                                     requestedGroupIds.remove(groupId);
                                     if (!response.hasError()) {
-                                        onCommitted.run();
+                                        onCommitted.accept(groupId);
                                     }
+                                    startQueuedRequests();
                                 })));
+    }
+
+    /** Queues a request for which no call waits. If the queue is full or the request fails, the group's next read repeats it. */
+    void enqueueRequest(String groupId) {
+        if (queuedGroupIds.isEmpty()) {
+            runtime.timers().scheduleAfter(0, this::startQueuedRequests);
+        }
+        if (queuedGroupIds.size() < MAX_QUEUED_REQUESTS) {
+            queuedGroupIds.add(groupId);
+        }
+    }
+
+    private void startQueuedRequests() {
+        while (!queuedGroupIds.isEmpty() && requestedGroupIds.size() < MAX_PENDING_REQUESTS) {
+            String groupId = queuedGroupIds.removeFirst();
+            // With no free space, these entries would fill the WAL.
+            if (!runtime.isDiskFull() && isStillNeeded.test(groupId)) {
+                requestEntry(groupId);
+            }
+        }
     }
 }

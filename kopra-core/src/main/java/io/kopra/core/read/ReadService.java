@@ -89,6 +89,11 @@ public final class ReadService {
         boolean isReached = hasPosition && hasReachedPosition(replica, read);
         if (consistency == Consistency.PINNED) {
             servePinnedRead(voters, createJob(call));
+        } else if (replica.hasRows() && localVoter.mayHaveLostPosition(replica)) {
+            call.requireMajority();
+            if (!call.tryAwaitJump()) {
+                serveCurrentRead(replica, voters, call);
+            }
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
             executeRead(replica, call);
         } else if (consistency == Consistency.SNAPSHOT && replica.isChangingRowSites()) {
@@ -183,7 +188,7 @@ public final class ReadService {
 
     private boolean startRead(Replica replica, ReadJob job) {
         PendingCall call = job.getCall();
-        if (!replica.hasRows()) {
+        if (!replica.hasRows() || localVoter.mayHaveLostPosition(replica)) {
             call.routeAgain();
             return false;
         }

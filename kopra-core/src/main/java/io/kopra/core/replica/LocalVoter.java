@@ -44,6 +44,14 @@ public record LocalVoter(Topology topology, ShardTerms terms, int incarnation) {
                 && replica.getState().getJumpOffset() < getShard(replica).getJumpOffset();
     }
 
+    /**
+     * Returns whether the replica has reached its position only after a jump that it lacks. A lost commit may then have had
+     * that position with other rows (journal/recover_reuses_position_for_snapshot_reads.md).
+     */
+    public boolean mayHaveLostPosition(Replica replica) {
+        return replica.requiredJumpOffset != 0 && lacksJump(replica);
+    }
+
     /** Returns {@code state}, which is at the end of the replica's log, with the latest jump of its shard. */
     public GroupState applyJump(Replica replica, GroupState state) {
         return ClientPositions.applyJump(state, replica.getLastPosition(), getShard(replica));

@@ -75,6 +75,9 @@ public final class Replica {
 
     long historyOffset;
 
+    /** See {@code GroupHeader.required_jump_offset}. */
+    long requiredJumpOffset;
+
     /** A suffix of the retained entries, ending at the last position. Null when empty. */
     @Nullable
     List<Entry> heapEntries;
@@ -445,6 +448,7 @@ public final class Replica {
 
     /** Every change to the durable state is the effect of a record, which recovery repeats with this method. */
     void applyRecord(GroupRecord record, Effector effector) {
+        requiredJumpOffset = Math.max(requiredJumpOffset, record.getRequiredJumpOffset());
         if (record.hasPromisedBallot()) {
             raisePromise(record.getPromisedBallot());
         }
@@ -510,6 +514,9 @@ public final class Replica {
     void finishChange() {
         if (mark != null && accountsFor(mark.getBallot(), mark.getPosition())) {
             mark = null;
+        }
+        if (requiredJumpOffset != 0 && requiredJumpOffset <= state.getJumpOffset()) {
+            requiredJumpOffset = 0;
         }
 
         latestPlacement = hasTail() && heapEntries != null

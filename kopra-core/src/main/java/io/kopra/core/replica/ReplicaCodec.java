@@ -53,6 +53,7 @@ public final class ReplicaCodec {
         replica.hasRows = !header.getLacksRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
+        replica.requiredJumpOffset = header.getRequiredJumpOffset();
         replica.storedEntries = StoredEntries.fromHeader(header);
         replica.finishChange();
         recordStored(replica);
@@ -121,7 +122,8 @@ public final class ReplicaCodec {
                 .setStablePosition(replica.stablePosition)
                 .setState(replica.state)
                 .setLacksRows(!replica.hasRows)
-                .setHistoryOffset(replica.historyOffset);
+                .setHistoryOffset(replica.historyOffset)
+                .setRequiredJumpOffset(replica.requiredJumpOffset);
         if (!Ballots.isSame(replica.promisedBallot, replica.acceptedBallot)) {
             header.setPromisedBallot(replica.promisedBallot);
         }

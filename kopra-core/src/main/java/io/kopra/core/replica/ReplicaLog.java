@@ -86,6 +86,9 @@ public final class ReplicaLog {
             // An empty copied tail ends the log before that position, and is no vote.
             record.getCopiedTailBuilder().setBallot(replica.getAcceptedBallot()).setFirstPosition(supersededPosition);
         }
+        if (record.getCommitPosition() > 0 || record.getLearnedEntriesCount() > 0 || record.hasInstalledState()) {
+            record.setRequiredJumpOffset(getShardJumpOffset(replica));
+        }
         GroupRecord built = record.setGroupId(replica.getGroupId()).build();
         int previousKinds = replica.getWorkKinds();
         replica.applyRecord(built, effector);
@@ -127,10 +130,21 @@ public final class ReplicaLog {
 
     /** Like {@link #logRecord}, for the commit and stable positions. */
     public void logProgress(Replica replica, long commitPosition, long stablePosition) {
+        if (commitPosition > replica.getCommitPosition()
+                && replica.getStateAt(commitPosition).getJumpOffset() < getShardJumpOffset(replica)) {
+            logRecord(
+                    replica,
+                    GroupRecord.newBuilder().setCommitPosition(commitPosition).setStablePosition(stablePosition));
+            return;
+        }
         int previousKinds = replica.getWorkKinds();
         replica.applyProgress(commitPosition, stablePosition, effector);
         RecordCodec.writeProgress(batches.startRecord(), replica.getGroupId(), commitPosition, stablePosition);
         finishRecord(replica, previousKinds);
+    }
+
+    private long getShardJumpOffset(Replica replica) {
+        return topology.getShardMap().getShards(replica.getShard()).getJumpOffset();
     }
 
     private void finishRecord(Replica replica, int previousKinds) {

@@ -80,7 +80,7 @@ public final class CallTable {
         return true;
     }
 
-    /** A snapshot shows only a position that the surviving history has always had, so it does not wait. */
+    /** A snapshot does not wait, unless its replica may have a lost position. */
     private boolean awaitsJump(PendingCall call) {
         return topology.getPendingJumps()
                         .blocksGroup(call.getShard(), call.getRequest().getGroupId())
@@ -121,7 +121,9 @@ public final class CallTable {
 
     private static boolean needsMajority(PendingCall call) {
         Consistency consistency = call.getRequest().getRead().getConsistency();
-        return !call.isExecuting() && consistency != Consistency.SNAPSHOT && consistency != Consistency.PINNED;
+        return !call.isExecuting()
+                && (call.isMajorityRequired()
+                        || (consistency != Consistency.SNAPSHOT && consistency != Consistency.PINNED));
     }
 
     public static void failWithoutMajority(PendingCall call, VoterSet voters) {

@@ -22,6 +22,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.testkit.simulation.check.OffsetChecker;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
@@ -145,9 +146,14 @@ class JumpScenarioTest {
         script.auditCluster();
     }
 
-    @Test
-    void isolatedSiteServesAReadOfAtLeastAPositionFromBeforeTwoJumps() {
+    /** Unless the group is idle, the first power loss leaves the write in a tail, which commits with the jump's entry. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isolatedSiteServesAReadOfAtLeastAPositionFromBeforeTwoJumps(boolean isGroupIdle) {
         long position = script.commitWrite(A);
+        if (isGroupIdle) {
+            script.runFor(LEASE_NANOS);
+        }
         for (int rebootCount = 0; rebootCount < 2; rebootCount++) {
             rebootAllSites();
         }
@@ -157,7 +163,8 @@ class JumpScenarioTest {
         Response response = readAtLeast(A, position);
 
         assertThat(response.hasError()).isFalse();
-        assertThat(response.getPosition()).isEqualTo(position);
+        assertThat(OffsetChecker.removeOffset(response.getPosition())).isEqualTo(isGroupIdle ? position : position + 1);
+        assertThat(response.getPosition() == position).isEqualTo(isGroupIdle);
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
                 .extracting(Shard::getRecoveryCount)
                 .containsOnly(2);
@@ -334,6 +341,111 @@ class JumpScenarioTest {
 
         assertThat(script.commitWrite(A)).isGreaterThan(lostPosition);
         assertRefusesPosition(A, lostPosition);
+    }
+
+    @Test
+    void snapshotDoesNotShowARestoredTailAtALostPosition() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
+        script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        List<Runnable> restarts = stopSites(ALL_SITES);
+        List<MachineData.Backup> backups = createBackups(ALL_SITES);
+        heal.run();
+        restarts.subList(B, E + 1).forEach(Runnable::run);
+        long lostPosition = script.commitWrite(B);
+        restarts.getFirst().run();
+
+        restoreBackups(ALL_SITES, backups, false);
+
+        List<PendingResponse> snapshots = new ArrayList<>();
+        for (long endNanos = script.getNowNanos() + 5 * LEASE_NANOS; script.getNowNanos() < endNanos; ) {
+            snapshots.add(script.submit(A, createSnapshotRead()));
+            script.runFor(ROUND_TRIP_NANOS / 3);
+        }
+        assertThat(snapshots.stream().map(snapshot -> snapshot.awaitResponse().getPosition()))
+                .doesNotContain(lostPosition);
+        assertThat(script.readCount(GROUP_ID, A)).as("the count with the tail").isEqualTo(2);
+    }
+
+    @Test
+    void replicaThatHasCommittedATailAfterAJumpHidesItAcrossARestart() {
+        Runnable heal = commitTailWithoutJumpEntry();
+        script.getMachine(A).killProcess().run();
+        script.runUntil(() -> isRunning(A));
+
+        PendingResponse snapshot = script.submit(A, createSnapshotRead());
+        script.runFor(LEASE_NANOS / 4);
+        heal.run();
+
+        assertThat(script.awaitSuccesses(List.of(snapshot)).getFirst().getPosition())
+                .isGreaterThan(Positions.MIN_JUMP);
+    }
+
+    @Test
+    void snapshotThatWaitsForAJumpEntryFailsWhenTheMajorityIsLost() {
+        commitTailWithoutJumpEntry();
+        PendingResponse snapshot = script.submit(A, createSnapshotRead());
+
+        script.isolateSites(A);
+
+        assertThat(snapshot.awaitResponse().getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+    }
+
+    /** Returns the action that lets the group's messages pass again. */
+    private Runnable commitTailWithoutJumpEntry() {
+        Runnable heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
+        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(ROUND_TRIP_NANOS);
+        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.runFor(LEASE_NANOS / 2);
+        heal.run();
+        script.runUntil(write::isAnswered);
+        heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
+        script.runFor(LEASE_NANOS / 4);
+        return heal;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8})
+    void isolatedSitesServeSnapshotsOfAGroupWrittenJustBeforeAPowerLoss(int halfRoundTripCount) {
+        script.runFor(LEASE_NANOS);
+        script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(halfRoundTripCount * ROUND_TRIP_NANOS / 2);
+        rebootAllSites();
+        script.runFor(2 * LEASE_NANOS);
+
+        List.of(A, B, C).forEach(script::isolateSites);
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(List.of(A, B, C))
+                .map(site -> script.submit(site, createSnapshotRead()).awaitResponse())
+                .filteredOn(Response::hasError)
+                .isEmpty();
+    }
+
+    /** There are more groups than {@code JumpEntries} has pending requests. */
+    @Test
+    void isolatedSiteServesSnapshotsOfEarlierCommitsThatItLearnedAfterAJump() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(300);
+        script.createGroups(groupIds);
+        Runnable restart = script.getMachine(C).killProcess();
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(LEASE_NANOS);
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+                .isNull();
+        restart.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+
+        List<PendingResponse> snapshots = groupIds.stream()
+                .map(groupId -> script.submit(
+                        C, createSnapshotRead().toBuilder().setGroupId(groupId).build()))
+                .toList();
+
+        assertThat(script.awaitSuccesses(snapshots)).map(Ledger::decodeCount).containsOnly(1L);
     }
 
     private Request createSnapshotRead() {

@@ -17,6 +17,8 @@ import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
@@ -214,8 +216,35 @@ class PositionScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "recover_reuses_position_for_snapshot_reads", failure = "the position of the snapshot")
     void snapshotOfAnAdoptedTailHasNoLostPosition() {
+        List<Long> lostPositions = recoverFromSupersededTail();
+
+        assertThat(readSnapshot(GROUP_ID, A).getPosition())
+                .as("the position of the snapshot")
+                .isNotIn(lostPositions);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void snapshotsOfAnAdoptedTailAndOfAnIdleGroupNeedNoMajorityAfterTheRecovery(int site) {
+        script.createGroups(List.of("idle"));
+        List<Long> lostPositions = recoverFromSupersededTail();
+        script.isolateSites(site);
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(readSnapshot(GROUP_ID, site).getPosition()).isGreaterThan(lostPositions.getLast());
+        assertThat(readSnapshot("idle", site).getPosition()).isEqualTo(1);
+    }
+
+    private Response readSnapshot(String groupId, int site) {
+        Request read = script.createRequest(groupId)
+                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
+                .build();
+        return script.awaitSuccesses(List.of(script.submit(site, read))).getFirst();
+    }
+
+    /** Returns the positions of the lost commits, at which A has other entries. */
+    private List<Long> recoverFromSupersededTail() {
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);
         Runnable restart = stopLeaderWithTail();
@@ -224,7 +253,11 @@ class PositionScenarioTest {
         Runnable healMessages =
                 script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
         restart.run();
-        script.runFor(2 * LEASE_NANOS);
+        // Any later, a log stream would replace the tail.
+        script.runUntil(() -> {
+            NodeStatus status = script.getMachine(A).getStatus();
+            return status != null && status.getState() == NodeState.RUNNING;
+        });
         script.cluster.removeObserver(script.testbed.checker());
         List.of(B, C, D, E)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
@@ -235,14 +268,8 @@ class PositionScenarioTest {
                 .isNull();
         script.awaitSettledMembers();
         script.runFor(2 * LEASE_NANOS);
-
-        Request read = script.createRequest(GROUP_ID)
-                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
-                .build();
-        Response snapshot =
-                script.awaitSuccesses(List.of(script.submit(A, read))).getFirst();
-
-        assertThat(snapshot.getPosition()).as("the position of the snapshot").isNotIn(lostPositions);
+        assertThat(script.getCounter(A, "learned_entries")).isZero();
+        return lostPositions;
     }
 
     private void assertRecoveryPassesRestore(boolean areWitnessesCutOff, long jumpsAboveTheTime) {

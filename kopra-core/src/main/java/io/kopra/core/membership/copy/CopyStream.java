@@ -119,7 +119,10 @@ final class CopyStream implements AutoCloseable {
         }
 
         GroupRecord.Builder readRecord(int maxBytes, boolean isLargeRead) {
-            GroupRecord.Builder record = GroupRecord.newBuilder();
+            // The copy may end after any record, with rows from before a jump that this replica has applied.
+            long requiredJumpOffset =
+                    Math.max(header.getRequiredJumpOffset(), header.getState().getJumpOffset());
+            GroupRecord.Builder record = GroupRecord.newBuilder().setRequiredJumpOffset(requiredJumpOffset);
             if (!isStarted) {
                 isStarted = true;
                 record.setPromisedBallot(ReplicaCodec.getPromisedBallot(header));

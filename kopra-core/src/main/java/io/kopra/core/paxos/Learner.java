@@ -292,10 +292,37 @@ public final class Learner {
         return learn;
     }
 
+    /**
+     * Repeats a fetch whose reply a backlog has dropped, once that backlog is written, since a vote or a read may wait for it.
+     * One repeat in each retry interval bounds the traffic to a store that stays behind.
+     */
+    private void repeatFetchAfterWrite(Replica replica, int site) {
+        if (runtime.getNowNanos() < replica.getActivity().nextFetchRepeatNanos) {
+            return;
+        }
+        replica.getActivity().nextFetchRepeatNanos = Long.MAX_VALUE;
+        long commitPosition = replica.getCommitPosition();
+        replica.addPin();
+        batches.runAfterWrite(() -> {
+            replica.removePin();
+            replica.getActivity().nextFetchRepeatNanos =
+                    runtime.getNowNanos() + runtime.intervals().getRetryNanos();
+            if (replica.getCommitPosition() == commitPosition && !batches.isBacklogged()) {
+                sendFetch(replica, site, Fetch.newBuilder());
+            }
+        });
+    }
+
     private void applyLearn(Replica replica, int site, Learn learn) {
         long commitPosition = replica.getCommitPosition();
         long lastSkipped = learn.getFirstPosition() - 1;
-        if (lastSkipped + learn.getEntriesCount() <= commitPosition || batches.isBacklogged()) {
+        if (lastSkipped + learn.getEntriesCount() <= commitPosition) {
+            return;
+        }
+        if (batches.isBacklogged()) {
+            if (!learn.getIsBackground()) {
+                repeatFetchAfterWrite(replica, site);
+            }
             return;
         }
         // The reply to a request from before a restart may start after entries that this replica has since lost.

@@ -38,3 +38,5 @@ A leader without space asked every voter to confirm the group's last position, a
 - It returned the position of an uncommitted entry, so two of the simulator's checks had to be relaxed.
 - By reading, a later snapshot read could give a lower position for the same rows.
 - It needed every voter, so the outage remained with one site down.
+
+A later review found no small fix: every option above either needs the write or gives one entry two positions. The [background requests](recover_reuses_position_for_snapshot_reads.md) for jump entries do not start on a node whose disk is full.

@@ -118,6 +118,11 @@ public final class JobQueue {
             return heldUnitCount == unitsPerPermit;
         }
 
+        /** Returns the largest {@code byteCount} for which {@link #tryAcquire(long)} needs no further unit. */
+        public synchronized long getCoveredBytes() {
+            return isWhole() ? Long.MAX_VALUE : (long) heldUnitCount * UNIT_BYTES;
+        }
+
         public boolean tryAcquire() {
             return tryAcquire(Long.MAX_VALUE);
         }

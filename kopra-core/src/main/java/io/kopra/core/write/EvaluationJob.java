@@ -58,6 +58,7 @@ final class EvaluationJob {
     private final JobQueue.Permit procedurePermit;
 
     private final boolean hasStartedWithPermit;
+    private final long initialPermitBytes;
     private final Result[] results;
 
     private @Nullable ThreadClock workerClock;
@@ -72,6 +73,7 @@ final class EvaluationJob {
 
     private volatile @Nullable CallControl runningCall;
     private WriteQueue.@Nullable LargeCall largeCall;
+    private long finalPermitBytes;
 
     // Used by the event loop only.
     boolean isFinished;
@@ -97,6 +99,7 @@ final class EvaluationJob {
         this.largeJobPermit = largeJobPermit;
         this.procedurePermit = procedurePermit;
         hasStartedWithPermit = largeJobPermit.isHeld();
+        initialPermitBytes = largeJobPermit.getCoveredBytes();
         results = new Result[inputs.size()];
     }
 
@@ -137,6 +140,7 @@ final class EvaluationJob {
         } catch (LargeJobException _) {
             // attemptCall has set largeCall.
         }
+        finalPermitBytes = Math.max(largeJobPermit.getCoveredBytes(), procedurePermit.getCoveredBytes());
         runningCall = null;
         return this;
     }
@@ -209,16 +213,24 @@ final class EvaluationJob {
     }
 
     /**
-     * Returns the size of the largest entry of the finished job. Returns 0 if the job has held its permit from the start: few such
-     * jobs run at once, so their entries need no second admission.
+     * Returns the size of the largest entry of the finished job. Returns 0 if the job has held all its units from the start: the
+     * permits bound the sum of such jobs, so their entries need no second admission. They do not bound jobs that take the same units in turn.
      */
     int measureUnreservedEntry() {
+        if (hasStartedWithPermit && finalPermitBytes <= initialPermitBytes) {
+            return 0;
+        }
         int maxEntryBytes = 0;
-        for (int index = 0; index < resultCount && !hasStartedWithPermit; index++) {
+        for (int index = 0; index < resultCount; index++) {
             Entry entry = results[index].entry();
             maxEntryBytes = Math.max(maxEntryBytes, entry == null ? 0 : entry.getSerializedSize());
         }
         return maxEntryBytes;
+    }
+
+    /** Returns the size that the permits of the finished job covered at its end. */
+    long getFinalPermitBytes() {
+        return finalPermitBytes;
     }
 
     void releasePermit() {

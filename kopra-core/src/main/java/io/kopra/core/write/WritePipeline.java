@@ -198,8 +198,10 @@ public final class WritePipeline {
         int entryBytes = job.measureUnreservedEntry();
         boolean isLarge = entryBytes >= HeapTails.LARGE_TAIL_BYTES;
         if (entryBytes > 0 && replicas.getTails().isFull(isLarge)) {
+            // The next run starts with all the units of this one, so it is discarded again only if it needs more.
+            long permitBytes = Math.max(entryBytes, job.getFinalPermitBytes());
             queue.largeCall = isLarge
-                    ? new WriteQueue.LargeCall(job.getInputs().getFirst().call(), entryBytes)
+                    ? new WriteQueue.LargeCall(job.getInputs().getFirst().call(), permitBytes)
                     : null;
             queue.overlay = null;
             proposeResults(replica, queue, job, List.of());

@@ -87,6 +87,39 @@ class WriteMemoryScenarioTest {
     }
 
     @Test
+    void proceduresThatOutgrowTheirPermitsProposeNoMoreThanTheBudgetForTails() {
+        script = ScriptedCluster.startWithGroup(Timing.DEFAULT, 5 << 20);
+        List<String> groupIds = ScriptedCluster.listGroupIds(12);
+        script.createGroups(groupIds);
+        Runnable deliverAccepts = script.dropMessages(ScriptedCluster.SentMessage::isAccept);
+        script.sentMessages.clear();
+        ByteString value = ByteString.copyFrom(new byte[1_000_000]);
+        List<Mutation> puts = IntStream.range(0, 3)
+                .mapToObj(index -> Mutations.createPut(ByteString.copyFromUtf8("row" + index), value))
+                .toList();
+        List<Response> responses = new ArrayList<>();
+
+        // Every call starts with two units of the permit while the tails are empty, and needs more for its writes.
+        for (int index = 0; index < groupIds.size(); index++) {
+            Action action =
+                    script.testbed.registry().createAction(null, puts, List.of(), 0, (index + 1) * LEASE_NANOS / 100);
+            Call call = Call.newBuilder()
+                    .setRequest(script.createWrite(groupIds.get(index), action).toBuilder()
+                            .setRequestId(Integer.MAX_VALUE - index))
+                    .setExpansionBytes(MeteredReader.SMALL_JOB_BYTES)
+                    .build();
+            script.getMachine(A).submitCall(call, responses::add);
+        }
+        script.runFor(LEASE_NANOS / 2);
+
+        assertThat(listProposedGroups()).as("groups with a tail of 3 MB").hasSize(2);
+        deliverAccepts.run();
+        script.runUntil(() -> responses.size() == groupIds.size());
+        assertThat(responses).noneMatch(Response::hasError);
+        script.auditCluster();
+    }
+
+    @Test
     void procedureThatWritesMuchWaitsForAPermitForLargeWrites() {
         startWithBudgetOfSmallestHeap();
         script.createGroups(List.of("busy"));

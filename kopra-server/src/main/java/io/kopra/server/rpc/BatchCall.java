@@ -57,7 +57,7 @@ final class BatchCall extends DataCall<ResponseBatch> {
     }
 
     @Override
-    void discardResponses() {
+    void discardResponses(boolean isCancelled) {
         session.close();
     }
 

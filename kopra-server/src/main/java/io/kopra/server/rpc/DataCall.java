@@ -23,18 +23,22 @@ abstract class DataCall<R extends MessageLite> extends ServerCall.Listener<Input
         call.setOnReadyThreshold(1);
     }
 
-    /** Called when the call has ended. */
-    abstract void discardResponses();
+    /** Called when the call has ended. If {@code isCancelled}, gRPC has not written its status. */
+    abstract void discardResponses(boolean isCancelled);
 
     @Override
     public final void onComplete() {
-        onCancel();
+        endCall(/* isCancelled= */ false);
     }
 
     @Override
     public final void onCancel() {
+        endCall(/* isCancelled= */ true);
+    }
+
+    private void endCall(boolean isCancelled) {
         isClosed = true;
-        discardResponses();
+        discardResponses(isCancelled);
         releaseUnsentBytes();
     }
 

@@ -291,9 +291,9 @@ public final class RequestQueue {
             }
         }
 
-        /** Releases a pin whose id is only in {@code discardedResponse}, so that no client can release it. */
-        private void releaseCreatedPin(Call call, Response discardedResponse) {
-            long pinId = discardedResponse.getPinId();
+        /** Releases a new pin if {@code response} is discarded, now or later, because no client then has its id. */
+        private void releaseCreatedPinIfDiscarded(Call call, Response response) {
+            long pinId = response.getPinId();
             if (pinId != 0 && pinId != call.getRequest().getRead().getPinId()) {
                 Request.Builder release = Request.newBuilder()
                         .setGroupId(call.getRequest().getGroupId())
@@ -301,7 +301,11 @@ public final class RequestQueue {
                                 .setConsistency(Consistency.PINNED)
                                 .setPinId(pinId)
                                 .setReleasesPin(true));
-                callHandler.submitCall(call.toBuilder().setRequest(release).build(), _ -> {});
+                Call releaseCall = call.toBuilder().setRequest(release).build();
+                Runnable releasePin = () -> callHandler.submitCall(releaseCall, _ -> {});
+                if (!sink.trySetCancellationAction(releasePin)) {
+                    releasePin.run();
+                }
             }
         }
 
@@ -310,9 +314,7 @@ public final class RequestQueue {
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
             callHandler.submitCall(call, response -> {
-                if (sink.isClosed()) {
-                    releaseCreatedPin(call, response);
-                }
+                releaseCreatedPinIfDiscarded(call, response);
                 Response sentResponse = sink.acceptResponse(response);
                 metrics.recordResponse(operation, sentResponse, arrivalNanos);
                 if (sentResponse.hasError() && !response.hasError()) {

@@ -5,6 +5,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class ResponseSink {
     private final Reactor reactor;
     private final ClientConnection connection;
     private volatile @Nullable Receiver receiver;
+    private @Nullable Runnable cancellationAction;
 
     /** {@code receiver} runs on the event loop, and counts what it sends in that iteration's flush. */
     ResponseSink(Reactor reactor, ClientConnection connection, Receiver receiver) {
@@ -47,8 +49,22 @@ final class ResponseSink {
         receiver = null;
     }
 
-    boolean isClosed() {
-        return receiver == null;
+    /** Like {@link #close}, for a call with one response that has not reached the client. */
+    synchronized void cancelCall() {
+        close();
+        if (cancellationAction != null) {
+            reactor.submitEvent(Priority.CLIENT, cancellationAction);
+            cancellationAction = null;
+        }
+    }
+
+    /** Keeps {@code action} for {@link #cancelCall} to run on the event loop. Returns false if the sink is closed. */
+    synchronized boolean trySetCancellationAction(Runnable action) {
+        if (receiver == null) {
+            return false;
+        }
+        cancellationAction = action;
+        return true;
     }
 
     /** Passes {@code response} on, or an error if it is large and there is no room. Returns what the client gets. */

@@ -33,8 +33,12 @@ abstract class SingleRequestCall extends DataCall<Response> {
     }
 
     @Override
-    final void discardResponses() {
-        sink.close();
+    final void discardResponses(boolean isCancelled) {
+        if (isCancelled) {
+            sink.cancelCall();
+        } else {
+            sink.close();
+        }
     }
 
     @Override

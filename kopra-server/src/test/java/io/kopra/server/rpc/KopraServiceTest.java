@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
 import io.grpc.StatusException;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -32,6 +35,7 @@ import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
+import io.kopra.junit.KnownBug;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.reactor.Priority;
@@ -52,6 +56,9 @@ import org.junit.jupiter.api.Timeout;
 class KopraServiceTest {
     private static final ByteString ONE_MIB = ByteString.copyFrom(new byte[1 << 20]);
     private static final long PIN_ID = 8;
+    private static final Request FIRST_READ = Request.newBuilder()
+            .setRead(ReadRequest.newBuilder().setCreatesPin(true))
+            .build();
 
     private StubServer server;
     private Channel channel;
@@ -388,14 +395,71 @@ class KopraServiceTest {
                 .execute(Request.newBuilder().setRead(read).build());
         Runnable responder = takeNext(responders);
         response.cancel(true);
-        // The server handles the frames of one connection in order, so this returns after the cancellation.
+        return listReleasedPinsAfter(responder);
+    }
+
+    @Test
+    void releasesThePinOfAReadThatIsCancelledWhileItsResponseIsUnsent() throws Exception {
+        // The response exceeds the client's flow-control window.
+        assertThat(listPinsReleasedAfterLateCancellation(ByteString.copyFrom(new byte[12 << 20])))
+                .containsExactly(PIN_ID);
+    }
+
+    @Test
+    @KnownBug(name = "late_cancellation_keeps_pin", failure = "the released pins")
+    void releasesThePinOfAReadThatIsCancelledAfterItsResponseIsSent() throws Exception {
+        assertThat(listPinsReleasedAfterLateCancellation(ByteString.EMPTY))
+                .as("the released pins")
+                .containsExactly(PIN_ID);
+    }
+
+    @Test
+    void keepsThePinOfACompletedRead() throws Exception {
+        respondWithPin(ByteString.EMPTY);
+
+        assertThat(stub.execute(FIRST_READ).getPinId()).isEqualTo(PIN_ID);
+
+        assertThat(listReleasedPinsAfter(() -> {})).isEmpty();
+    }
+
+    private void respondWithPin(ByteString value) {
+        server.callHandler = (call, onResponse) -> onResponse.accept(StubServer.createResponse(call)
+                .setPinId(PIN_ID)
+                .addResults(QueryResult.newBuilder().setValue(value))
+                .build());
+    }
+
+    /** Cancels a first read after the server has passed a response with {@code value} to gRPC. */
+    private List<Long> listPinsReleasedAfterLateCancellation(ByteString value) throws Exception {
+        respondWithPin(value);
+        CountDownLatch headersReceived = new CountDownLatch(1);
+        ClientCall<Request, Response> call = channel.newCall(
+                KopraGrpc.getExecuteMethod(), CallOptions.DEFAULT.withMaxInboundMessageSize(Integer.MAX_VALUE));
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onHeaders(Metadata headers) {
+                        headersReceived.countDown();
+                    }
+                },
+                new Metadata());
+        call.sendMessage(FIRST_READ);
+        call.halfClose();
+        headersReceived.await();
+        call.cancel("The test cancels the read", null);
+        return listReleasedPinsAfter(() -> {});
+    }
+
+    /** Runs {@code action} on the event loop, after the server has handled all that the client has sent. */
+    private List<Long> listReleasedPinsAfter(Runnable action) throws Exception {
+        // The server handles the frames of one connection in order, so this returns after a cancellation.
         stub.getShardMap(GetShardMapRequest.getDefaultInstance());
-        CountDownLatch responded = new CountDownLatch(1);
-        server.reactor.submitEvent(Priority.LIVE, () -> {
-            responder.run();
-            responded.countDown();
+        CountDownLatch finished = new CountDownLatch(1);
+        server.reactor.submitEvent(Priority.CLIENT, () -> {
+            action.run();
+            finished.countDown();
         });
-        responded.await();
+        finished.await();
         return server.calls.stream()
                 .map(call -> call.getRequest().getRead())
                 .filter(ReadRequest::getReleasesPin)

@@ -23,14 +23,26 @@ public sealed interface CommitOutcome {
      *
      * @param position the write's log position; for a transaction that wrote nothing, the position that it read
      * @param result the return value of a procedure, or an encoded {@link ConditionalWriteResult}
+     * @param isResultErased the group was deleted before a resend fetched the result, so {@code result} is empty, whatever
+     *     the write returned
      */
-    record Committed(TransactionId transactionId, long position, ByteString result) implements CommitOutcome {
+    record Committed(TransactionId transactionId, long position, ByteString result, boolean isResultErased)
+            implements CommitOutcome {
+        public Committed(TransactionId transactionId, long position, ByteString result) {
+            this(transactionId, position, result, /* isResultErased= */ false);
+        }
+
         @Override
         public Committed requireCommitted() {
             return this;
         }
 
+        /** Throws {@link IllegalStateException} if {@link #isResultErased}: an empty result would report a false condition. */
         public ConditionalWriteResult parseConditionalWriteResult() {
+            if (isResultErased) {
+                throw new IllegalStateException(
+                        "Transaction " + transactionId + " committed, but the deletion of its group erased its result");
+            }
             try {
                 return ConditionalWriteResult.parseFrom(result);
             } catch (InvalidProtocolBufferException exception) {

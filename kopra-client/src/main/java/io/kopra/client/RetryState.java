@@ -128,7 +128,8 @@ public final class RetryState {
     public CommitOutcome getOutcome() {
         TransactionId transactionId = new TransactionId(request.getCommit().getTransactionId());
         if (!response.hasError()) {
-            return new CommitOutcome.Committed(transactionId, response.getPosition(), response.getResult());
+            return new CommitOutcome.Committed(
+                    transactionId, response.getPosition(), response.getResult(), response.getIsResultErased());
         }
         return hasUndecidedCopy
                 ? new CommitOutcome.Unknown(transactionId, response.getError())

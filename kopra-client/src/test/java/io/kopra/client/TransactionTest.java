@@ -134,6 +134,22 @@ class TransactionTest extends FakeClusterFixture {
     }
 
     @Test
+    void refusesToParseAnErasedResultButParsesAnEmptyOne() {
+        setHandlers(request -> Response.newBuilder().setPosition(1).build());
+        assertThat(commitEmptyWrite(TIMEOUT)
+                        .requireCommitted()
+                        .parseConditionalWriteResult()
+                        .getIsConditionTrue())
+                .isFalse();
+
+        setHandlers(request ->
+                Response.newBuilder().setPosition(1).setIsResultErased(true).build());
+        assertThatThrownBy(commitEmptyWrite(TIMEOUT).requireCommitted()::parseConditionalWriteResult)
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("erased its result");
+    }
+
+    @Test
     void releasesThePinOfALateResponse() {
         waitUntilRoutedTo(home);
         home.responseDelayMillis = 1_500;

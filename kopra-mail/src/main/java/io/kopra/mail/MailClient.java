@@ -62,14 +62,17 @@ public final class MailClient {
         this.timeout = timeout;
     }
 
-    /** Runs one of the {@link Actions} at most once. The result has a value if its outcome is committed. */
+    /**
+     * Runs one of the {@link Actions} at most once. The result has a value if its outcome is committed, unless {@link
+     * CommitOutcome.Committed#isResultErased}.
+     */
     public <A extends Message, R extends Message> CompletableFuture<TransactionResult<R>> runAction(
             String groupId, Action<A, R> action, A argument) {
         return client.callProcedure(groupId, action.getName(), argument.toByteString(), timeout)
                 .thenApply(outcome -> parseOutcome(outcome, action::parseResult));
     }
 
-    /** Like {@link Actions#BOOK_SLOTS}, on servers that do not have the procedures. */
+    /** Like {@link #runAction} with {@link Actions#BOOK_SLOTS}, on servers that do not have the procedures. */
     public CompletableFuture<TransactionResult<BookingResponse>> bookConditionally(String calendarId, Booking booking) {
         return client.commitConditionalWrite(calendarId, SharedCalendar.createConditionalBooking(booking), timeout)
                 .thenApply(outcome -> parseOutcome(outcome, SharedCalendar::parseConditionalResult));
@@ -188,9 +191,11 @@ public final class MailClient {
         return result.hasValue() ? result.getValue() : null;
     }
 
-    private static <R> TransactionResult<R> parseOutcome(CommitOutcome outcome, Function<ByteString, R> parseResult) {
+    static <R> TransactionResult<R> parseOutcome(CommitOutcome outcome, Function<ByteString, R> parseResult) {
         return new TransactionResult<>(
                 outcome,
-                outcome instanceof CommitOutcome.Committed committed ? parseResult.apply(committed.result()) : null);
+                outcome instanceof CommitOutcome.Committed committed && !committed.isResultErased()
+                        ? parseResult.apply(committed.result())
+                        : null);
     }
 }

@@ -52,13 +52,18 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                     .setIsLast(index == chunkCount - 1);
             CommitOutcome.Committed outcome = client.executeCommit(
                     entry.getGroupId(), CommitRequest.newBuilder().setRestoreChunk(request));
-            index = Counters.decodeCounter(outcome.result());
+            index = getNextChunkIndex(index, outcome);
             position = outcome.position();
         }
         return BackupTaskResult.newBuilder()
                 .addGroups(
                         GroupEntry.newBuilder().setGroupId(entry.getGroupId()).setClientPosition(position))
                 .build();
+    }
+
+    /** If a deletion has erased the result, returns {@code chunkIndex}: the group answers a repeat from its current state. */
+    static long getNextChunkIndex(long chunkIndex, CommitOutcome.Committed outcome) {
+        return outcome.isResultErased() ? chunkIndex : Counters.decodeCounter(outcome.result());
     }
 
     /** Returns {@code template} with the contents of {@code chunk}, less the messages that {@code receiverMarks} cover. */

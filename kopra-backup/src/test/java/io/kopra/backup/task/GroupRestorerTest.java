@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.kopra.api.Counters;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.RequestValidator;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.DeliveryMark;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GroupChunk;
@@ -15,6 +17,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
+import io.kopra.client.CommitOutcome.Committed;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -52,5 +55,15 @@ class GroupRestorerTest {
 
     private static RestoreChunk createRequest(GroupChunk.Builder chunk) {
         return GroupRestorer.createRequest(TEMPLATE, chunk.build(), Map.of()).build();
+    }
+
+    @Test
+    void repeatsAChunkWhoseResultIsErased() {
+        TransactionId id = TransactionId.fromName("chunk");
+        Committed erased = new Committed(id, 1, ByteString.EMPTY, /* isResultErased= */ true);
+
+        assertThat(GroupRestorer.getNextChunkIndex(3, erased)).isEqualTo(3);
+        assertThat(GroupRestorer.getNextChunkIndex(3, new Committed(id, 1, Counters.encodeCounter(5))))
+                .isEqualTo(5);
     }
 }

@@ -118,6 +118,10 @@ public final class Traffic {
             }
             CommitOutcome outcome = result.outcome();
             switch (outcome) {
+                case Committed committed
+                when committed.isResultErased() ->
+                    recordException(
+                            arrival, groupId, new IllegalStateException("The group was deleted during the run"));
                 case Committed committed -> {
                     long completionNanos = System.nanoTime();
                     boolean isCommit =

@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.client.CommitOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,12 @@ public final class CallCommand extends WriteCommand {
     }
 
     @Override
-    String describeReturnValue(ByteString returnValue, JsonObject json) {
+    String describeReturnValue(CommitOutcome.Committed committed, JsonObject json) {
+        if (committed.isResultErased()) {
+            json.addProperty("is_result_erased", true);
+            return "; the deletion of the group erased the result";
+        }
+        ByteString returnValue = committed.result();
         encoding.addField(json, "result", returnValue);
         return returnValue.isEmpty() ? "" : "\n" + encoding.formatBytes(returnValue);
     }

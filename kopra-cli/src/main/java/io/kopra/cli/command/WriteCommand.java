@@ -3,7 +3,6 @@ package io.kopra.cli.command;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.JsonObject;
-import com.google.protobuf.ByteString;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -50,7 +49,7 @@ abstract class WriteCommand implements KopraCommand {
     abstract void setAction(CommitRequest.Builder commit) throws IOException;
 
     /** Adds the transaction's return value to {@code json}, and returns its text. */
-    String describeReturnValue(ByteString returnValue, JsonObject json) {
+    String describeReturnValue(CommitOutcome.Committed committed, JsonObject json) {
         return "";
     }
 
@@ -92,9 +91,7 @@ abstract class WriteCommand implements KopraCommand {
             case CommitOutcome.Committed committed -> {
                 json.addProperty("position", committed.position());
                 yield CommandResult.createSuccess(
-                        json,
-                        "committed at position " + committed.position()
-                                + describeReturnValue(committed.result(), json));
+                        json, "committed at position " + committed.position() + describeReturnValue(committed, json));
             }
             case CommitOutcome.Refused refused -> {
                 if (refused.error().getCode() == ErrorCode.STALE_POSITION) {

@@ -100,11 +100,14 @@ final class RestoredTransactions {
                 record = createRefusal(UNKNOWN_REFUSAL, record.getPosition());
             }
             // The copied group's own restored records follow in key order, and overwrite these.
-            if (RowSpace.TRANSACTION_IDS.containsKey(row.getKey())) {
+            boolean isRestored = !RowSpace.TRANSACTION_IDS.containsKey(row.getKey());
+            if (!isRestored) {
                 record = applyUndoPolicy(id, record, backupState);
             }
             if (record != null) {
-                stageRecord(id, chunk.getIsDeleted() ? ResultEraser.eraseRecord(record) : record, entry);
+                boolean isErased =
+                        chunk.getIsDeleted() || ResultEraser.isErasedByDeletion(record, isRestored, backupState);
+                stageRecord(id, isErased ? ResultEraser.markErased(record) : record, entry);
             }
         }
     }

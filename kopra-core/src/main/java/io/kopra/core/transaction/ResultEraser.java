@@ -52,8 +52,23 @@ final class ResultEraser {
         entry.getState().getLastDeletionBuilder().setNextRecordKey(nextKey);
     }
 
+    /** Returns whether the last deletion in {@code state} erases {@code record}, a restored one if {@code isRestored}. */
+    static boolean isErasedByDeletion(TransactionRecord record, boolean isRestored, GroupStateOrBuilder state) {
+        long deletionPosition = state.getLastDeletion().getPosition();
+        return isRestored
+                ? state.getLastRestore().getPosition() <= deletionPosition
+                : record.getPosition() < deletionPosition;
+    }
+
+    /** Like {@link #eraseRecord}, and sets {@code is_result_erased} unless {@code record} is a refusal. */
+    static TransactionRecord markErased(TransactionRecord record) {
+        return eraseRecord(record).toBuilder()
+                .setIsResultErased(!record.hasError())
+                .build();
+    }
+
     /** Returns the part of {@code record} that deduplication needs. */
-    static TransactionRecord eraseRecord(TransactionRecord record) {
+    private static TransactionRecord eraseRecord(TransactionRecord record) {
         TransactionRecord.Builder erased = record.toBuilder().clearResult();
         if (record.hasError()) {
             erased.setError(
@@ -107,7 +122,7 @@ final class ResultEraser {
         for (Row row : page.getRowsList()) {
             TransactionRecord record = StoredMessages.parseMessage(TransactionRecord.parser(), row.getValue());
             TransactionRecord erased = eraseRecord(record);
-            if ((isRestored || record.getPosition() < deletionPosition) && !erased.equals(record)) {
+            if (isErasedByDeletion(record, isRestored, state) && !erased.equals(record)) {
                 entry.addMutation(space.createPut(row.getKey(), erased.toByteString()));
             }
         }

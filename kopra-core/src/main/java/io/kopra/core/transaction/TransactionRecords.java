@@ -132,8 +132,10 @@ final class TransactionRecords {
         if (record == null) {
             return null;
         }
-        Response.Builder response =
-                Response.newBuilder().setPosition(record.getPosition()).setResult(record.getResult());
+        Response.Builder response = Response.newBuilder()
+                .setPosition(record.getPosition())
+                .setResult(record.getResult())
+                .setIsResultErased(record.getIsResultErased());
         return (record.hasError() ? response.setError(record.getError()) : response).build();
     }
 
@@ -141,23 +143,25 @@ final class TransactionRecords {
     static @Nullable TransactionRecord findRecord(TransactionId id, EvaluationContext context) {
         GroupState state = context.state();
         long restorePosition = state.getLastRestore().getPosition();
-        long deletionPosition = state.getLastDeletion().getPosition();
         TransactionRecord record = readRecord(RowSpace.TRANSACTION_IDS, id, context);
         if (restorePosition > (record == null ? 0 : record.getPosition())) {
             TransactionRecord restored = readRecord(RowSpace.getRestoredIdSpace(state), id, context);
             if (restored != null) {
                 // The backup of another group can have positions that this one has not reached.
-                return (restorePosition < deletionPosition ? ResultEraser.eraseRecord(restored) : restored)
-                        .toBuilder()
-                                .setPosition(Math.clamp(restored.getPosition(), 1, restorePosition))
-                                .build();
+                return applyDeletion(restored, /* isRestored= */ true, state).toBuilder()
+                        .setPosition(Math.clamp(restored.getPosition(), 1, restorePosition))
+                        .build();
             }
         }
         if (record != null) {
             record = RestoredTransactions.applyUndoPolicy(
-                    id, record.getPosition() < deletionPosition ? ResultEraser.eraseRecord(record) : record, state);
+                    id, applyDeletion(record, /* isRestored= */ false, state), state);
         }
         return record != null ? record : RestoredTransactions.findMarkerRefusal(id, context);
+    }
+
+    private static TransactionRecord applyDeletion(TransactionRecord record, boolean isRestored, GroupState state) {
+        return ResultEraser.isErasedByDeletion(record, isRestored, state) ? ResultEraser.markErased(record) : record;
     }
 
     private static @Nullable TransactionRecord readRecord(RowSpace space, TransactionId id, EvaluationContext context) {

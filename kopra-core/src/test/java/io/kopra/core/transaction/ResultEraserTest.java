@@ -63,12 +63,44 @@ class ResultEraserTest {
         assertThat(group.state.getDeadLetterCount()).isZero();
         assertThat(calls.stream().map(group::submitCall))
                 .containsExactly(
-                        Response.newBuilder().setPosition(1).build(),
-                        Response.newBuilder().setPosition(2).build(),
+                        Response.newBuilder()
+                                .setPosition(1)
+                                .setIsResultErased(true)
+                                .build(),
+                        Response.newBuilder()
+                                .setPosition(2)
+                                .setIsResultErased(true)
+                                .build(),
                         Response.newBuilder()
                                 .setPosition(3)
                                 .setError(RequestError.newBuilder().setCode(ErrorCode.PROCEDURE_FAILED))
                                 .build());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resendDistinguishesAnErasedResultFromAnEmptyOneAcrossRestores(boolean isRestoredBeforeDeletion) {
+        Call erased = createCall(createProcedureCommit(SUBJECT));
+        group.submitCall(erased);
+        if (isRestoredBeforeDeletion) {
+            group.restoreBackup(group.createBackup());
+        }
+        group.submitCall(createCall(createGroupDelete()));
+        Call empty = createCall(createProcedureCommit(""));
+        group.submitCall(empty);
+
+        TestGroup target = group;
+        for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
+            assertThat(List.of(target.submitCall(erased), target.submitCall(empty)))
+                    .as("restoreCount=%d", restoreCount)
+                    .allMatch(response ->
+                            !response.hasError() && response.getResult().isEmpty())
+                    .extracting(Response::getIsResultErased)
+                    .containsExactly(true, false);
+            RestoreChunk.Builder backup = target.createBackup();
+            target = new TestGroup();
+            target.restoreBackup(backup);
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import com.google.common.primitives.UnsignedLongs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -80,7 +81,7 @@ final class RestoredTransactions {
     /** Stages the records of {@code chunk}. Throws {@code INVALID_REQUEST} if one is malformed. */
     static void stageRecords(RestoreChunk chunk, Authority authority, EntryBuilder entry) {
         GroupState backupState = parseInput(GroupState.parser(), chunk.getStoredState(), "stored_state");
-        checkFloor(backupState.getTransactionFloorMillis(), authority, entry.getContext());
+        checkFloor(computeBackupFloor(backupState), authority, entry.getContext());
         for (Row row : chunk.getTransactionRowsList()) {
             boolean isMarker = RowSpace.SENT_MESSAGE_MARKERS.containsKey(row.getKey());
             if (!isMarker && !RowSpace.isTransactionKey(row.getKey(), backupState)) {
@@ -197,14 +198,25 @@ final class RestoredTransactions {
         state.setHighestTransactionMillis(
                 Math.max(state.getHighestTransactionMillis(), backupState.getHighestTransactionMillis()));
         // The restored rows contain the effects of the ids that the copied group had forgotten.
-        TransactionRecords.deleteRecordsBefore(backupState.getTransactionFloorMillis(), entry);
+        TransactionRecords.deleteRecordsBefore(computeBackupFloor(backupState), entry);
     }
 
-    /** For a backup without generated ids, whose rows may have the effects of any id that is older than {@code lastChunkId}. */
+    /** Returns the creation time from which a backup has a record of each generated id whose effects it has. */
+    private static long computeBackupFloor(GroupState backupState) {
+        return UnsignedLongs.max(
+                backupState.getTransactionFloorMillis(),
+                backupState.getLastRestore().getUnrecordedIdsEndMillis());
+    }
+
+    /**
+     * For a backup without generated ids, whose rows may have the effects of any id that is older than {@code lastChunkId}.
+     * The group's own records stay: refusals remain valid, and a later backup with ids can decide the others.
+     */
     static void expireGeneratedIds(TransactionId lastChunkId, EntryBuilder entry) {
         long wallMillis = entry.getContext().wallMillis();
-        TransactionRecords.deleteRecordsBefore(
-                lastChunkId.isNamed() ? wallMillis : Math.min(wallMillis, lastChunkId.getCreationTimeMillis()), entry);
+        long endMillis = lastChunkId.isNamed() ? wallMillis : Math.min(wallMillis, lastChunkId.getCreationTimeMillis());
+        LastRestore.Builder restore = entry.getState().getLastRestoreBuilder();
+        restore.setUnrecordedIdsEndMillis(Math.max(restore.getUnrecordedIdsEndMillis(), endMillis));
     }
 
     private static TransactionRecord createRefusal(RequestError error, long position) {

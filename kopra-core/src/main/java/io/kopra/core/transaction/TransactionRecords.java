@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The record of each transaction id that a group has executed (journal/transaction-ids.md).
  *
  * <p>Safety uses no clock: an id at or above the group's floor has its row if it was executed, and an id below the
- * floor never executes. Clocks decide only when the floor rises. It rises to a value that was computed at its previous
+ * floor never executes. (A backup without ids has a {@linkplain RestoredTransactions#expireGeneratedIds bound} of its own.)
+ * Clocks decide only when the floor rises. It rises to a value that was computed at its previous
  * rise from the lower of the leader's and the client's clock, so no single step of either or both expires an id early.
  */
 final class TransactionRecords {
@@ -56,7 +57,8 @@ final class TransactionRecords {
         // The next rise would delete the row of such an id at once. A first copy can still be given a new id.
         boolean expiresEarly =
                 creationMillis < Math.min(state.getNextTransactionFloorMillis(), context.wallMillis() - windowMillis);
-        return firstResponse == null && expiresEarly && !isResend
+        boolean mayBeInRestoredRows = creationMillis < state.getLastRestore().getUnrecordedIdsEndMillis();
+        return firstResponse == null && (mayBeInRestoredRows || (expiresEarly && !isResend))
                 ? createTooOldResponse(creationMillis, context)
                 : firstResponse;
     }
@@ -173,7 +175,10 @@ final class TransactionRecords {
     private static Response createTooOldResponse(long creationMillis, EvaluationContext context) {
         GroupState state = context.state();
         long suggestedMillis = Math.max(
-                state.getTransactionFloorMillis(), Math.min(context.wallMillis(), state.getHighestTransactionMillis()));
+                Math.max(
+                        state.getTransactionFloorMillis(),
+                        state.getLastRestore().getUnrecordedIdsEndMillis()),
+                Math.min(context.wallMillis(), state.getHighestTransactionMillis()));
         return Response.newBuilder()
                 .setPosition(context.getClientPosition())
                 .setError(RequestError.newBuilder()

@@ -222,6 +222,70 @@ class RestoredTransactionsTest {
     }
 
     @Test
+    void keepsTheCancellationOfAGeneratedIdAfterABackupWithoutIds() {
+        Call put = createCall(createPut("key", "1").setIsResend(true));
+        Call.Builder cancellation = put.toBuilder();
+        cancellation.getRequestBuilder().getCommitBuilder().setBasePosition(Long.MAX_VALUE);
+        group.submitCall(cancellation.build());
+
+        restoreLater(group, group.createBackup().clearStoredState().clearTransactionRows());
+
+        assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    @Test
+    void backupWithIdsDecidesGeneratedIdsAfterABackupWithoutIds() {
+        Call kept = createCall(createPut("kept", "1"));
+        Response firstResponse = group.submitCall(kept);
+        RestoreChunk.Builder backup = group.createBackup();
+        Call undone = createCall(createPut("undone", "1"));
+        group.submitCall(undone);
+
+        restoreLater(group, backup.clone().clearStoredState().clearTransactionRows());
+        assertThat(List.of(kept, undone))
+                .allMatch(call -> submitForCode(group, call) == ErrorCode.TRANSACTION_ID_TOO_OLD);
+        restoreLater(group, backup);
+
+        assertThat(submitForCode(group, undone)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+        assertThat(group.submitCall(kept)).isEqualTo(firstResponse);
+    }
+
+    @Test
+    void laterBackupLeavesTheIdsOfABackupWithoutIdsUnknown() {
+        Call put = createCall(createPut("key", "1").setIsResend(true));
+        group.submitCall(put);
+        TestGroup secondGroup = new TestGroup();
+        restoreLater(secondGroup, group.createBackup().clearStoredState().clearTransactionRows());
+
+        for (TestGroup target : List.of(group, new TestGroup())) {
+            restoreLater(target, secondGroup.createBackup());
+
+            assertThat(submitForCode(target, put)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+        }
+    }
+
+    @Test
+    void suggestsAnIdTimeThatExecutesAfterABackupWithoutIds() {
+        restoreLater(group, group.createBackup().setIsLast(true).clearStoredState());
+
+        RequestError error = group.submitCall(createCall(createPut("key", "1"))).getError();
+
+        assertThat(error.getCode()).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+        Call retry = createCall(
+                createPut("key", "1").setTransactionId(TestCalls.createId(error.getMinTransactionTimeMillis())));
+        assertThat(group.submitCall(retry).hasError()).isFalse();
+    }
+
+    /** Restores {@code backup} one second after the last step of {@code target}, with an id of that time. */
+    private static void restoreLater(TestGroup target, RestoreChunk.Builder backup) {
+        target.wallMillis += 1_000;
+        Response response = target.submitCall(createCall(createCommit()
+                .setTransactionId(TestCalls.createId(target.wallMillis))
+                .setRestoreChunk(backup)));
+        assertThat(response.hasError()).as("%s", response).isFalse();
+    }
+
+    @Test
     void replacesAnUndefinedErrorCode() {
         TransactionRecord record = TransactionRecord.newBuilder()
                 .setError(RequestError.newBuilder().setCodeValue(99))
@@ -289,6 +353,43 @@ class RestoredTransactionsTest {
                         assertThat(Counters.decodeCounter(count.hasValue() ? count.getValue() : null))
                                 .as("seed=%d, step=%d", seed, step)
                                 .isEqualTo(isCommitted ? 1 : 0);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Like the test above, with generated ids only, and some backups that lack them. */
+    @Test
+    void decidesNoResendWronglyIfSomeBackupsLackIds() {
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            List<TestGroup> groups = List.of(new TestGroup(), new TestGroup());
+            List<RestoreChunk.Builder> backups = new ArrayList<>(List.of(group.createBackup()));
+            List<Call> calls = new ArrayList<>();
+            for (int step = 0; step < 200; step++) {
+                TestGroup target = groups.get(random.nextInt(groups.size()));
+                target.wallMillis = TestGroup.START_MILLIS + step * 2_000L;
+                Call.Builder newCall = createIncrement(2 * step + 1).toBuilder();
+                newCall.getRequestBuilder()
+                        .getCommitBuilder()
+                        .setTransactionId(TestCalls.createId(target.wallMillis))
+                        .setIsResend(true);
+                calls.add(newCall.build());
+                switch (random.nextInt(12)) {
+                    case 0 -> backups.add(target.createBackup());
+                    case 1 ->
+                        backups.add(target.createBackup().clearStoredState().clearTransactionRows());
+                    case 2, 3 -> restoreLater(target, backups.get(Math.max(0, backups.size() - 1 - random.nextInt(3))));
+                    default -> {
+                        int index = Math.max(0, step - random.nextInt(20));
+                        Response response = target.submitCall(calls.get(index));
+                        QueryResult count = target.executeQuery(Query.newBuilder()
+                                .setGet(Key.fromElements(2L * index + 1).bytes()));
+                        boolean isUnknown = response.getError().getCode() == ErrorCode.TRANSACTION_ID_TOO_OLD;
+                        assertThat(Counters.decodeCounter(count.hasValue() ? count.getValue() : null))
+                                .as("seed=%d, step=%d", seed, step)
+                                .isBetween(response.hasError() ? 0L : 1L, isUnknown || !response.hasError() ? 1L : 0L);
                     }
                 }
             }

@@ -8,7 +8,7 @@
 
 **Fix.** `RequestQueue` releases a new pin if its call has ended. It makes one attempt.
 
-**Remains.** A cancellation that arrives after the node has answered still leaves the pin.
+**Remains.** A cancellation that arrives after the node has answered: [late_cancellation_keeps_pin](late_cancellation_keeps_pin.md).
 
 **Cost.** One release for each such read.
 

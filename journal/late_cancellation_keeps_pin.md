@@ -25,3 +25,6 @@ The Java client releases the pins of late responses itself. Another client can d
 
 **Tests.** In `KopraServiceTest`, `releasesThePinOfAReadThatIsCancelledWhileItsResponseIsUnsent` fails without the fix, and `releasesThePinOfAReadThatIsCancelledAfterItsResponseIsSent` is the known bug.
 On real processes, a first read after 1,030 cancellations with a closed stream window got `OVERLOADED` before the fix, and succeeds after it. With an open window it still gets `OVERLOADED`.
+
+**A race in another test.** `StalledStreamEvictorTest` timed out once during this work. A large response counts twice while it is sent, and the test could take its baseline then.
+A delay in one send and slower polling reproduced that with this fix disabled; a delay alone did not. The test now waits for the socket's thread before it takes the baseline.

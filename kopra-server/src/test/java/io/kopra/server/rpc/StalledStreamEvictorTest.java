@@ -17,8 +17,10 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
+import io.kopra.server.reactor.Priority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,10 +134,19 @@ class StalledStreamEvictorTest {
 
     private void openStalledWatches(int watchCount) throws Exception {
         for (int index = 0; index < watchCount; index++) {
-            long expectedBytes = server.kopraService.getUnsentBytes() + WATCH_PAYLOAD.size();
+            long expectedBytes = readSettledUnsentBytes() + WATCH_PAYLOAD.size();
             watches.add(openConnection().watch(KopraServiceTest.createWatch(0)));
             waitUntil("the response is unsent", () -> server.kopraService.getUnsentBytes() >= expectedBytes);
         }
+    }
+
+    /** A large response counts twice while the socket's thread sends it, so this waits for that thread's pending tasks. */
+    private long readSettledUnsentBytes() throws Exception {
+        CountDownLatch iterationEnded = new CountDownLatch(1);
+        server.reactor.submitEvent(Priority.CLIENT, () -> server.reactor.runAfterIteration(iterationEnded::countDown));
+        iterationEnded.await();
+        healthyStub.getShardMap(GetShardMapRequest.getDefaultInstance());
+        return server.kopraService.getUnsentBytes();
     }
 
     /** The round trip on each connection after a check lets its client acknowledge the ping. */

@@ -247,6 +247,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
             finishOperation(operation);
             return;
         }
+        operation.hasNoUsableEndpoint = false;
         Router.Route route = router.findRoute(operation.getRequest().getGroupId());
         if (!route.localEndpoints().isEmpty()
                 && (sendIfRedirected(route, operation)
@@ -265,6 +266,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
                 return;
             }
         }
+        operation.hasNoUsableEndpoint = true;
         String suspicionCause = endpoints.isEmpty() ? null : endpoints.get(0).getSuspicionCause();
         if (suspicionCause != null) {
             operation.retryState.handleUnsentCopy(suspicionCause);
@@ -337,6 +339,13 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     private void finishOperation(Operation operation) {
         changeInFlightTotals(operation, -1);
+        if (operation.getRequest().hasWatch()
+                && !operation.hasNoUsableEndpoint
+                && operation.retryState.getResponse().getError().getCode() == ErrorCode.POSITION_TOO_OLD) {
+            // That error ends a watch for good, and a site that has not answered may retain the changes.
+            operation.retryState.finishWithResponse(RetryState.createErrorResponse(
+                    ErrorCode.UNAVAILABLE, "The timeout passed before every reachable site had answered the watch"));
+        }
         Response response = operation.retryState.getResponse();
         // A watch that times out repeats the caller's position, which the group may not have reached.
         boolean isEchoed = operation.getRequest().hasWatch() && response.getChangesCount() == 0;

@@ -26,6 +26,9 @@ final class Operation {
 
     int backoffCount;
 
+    /** The last routing found that every node has failed this request or is unreachable. */
+    boolean hasNoUsableEndpoint;
+
     /** The window in which the outstanding copy has a slot. */
     @Nullable
     RequestWindow window;

@@ -8,6 +8,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,15 @@ class WatchTest extends FakeClusterFixture {
         assertThatThrownBy(client.watchGroup(GROUP, 5, listener).getCompletion()::join)
                 .hasMessageContaining("POSITION_TOO_OLD");
         assertThat(events).containsExactly("change 6");
+    }
+
+    @Test
+    void doesNotReportTooOldWhileAnotherSiteIsOverloaded() {
+        setHandlers(request -> createError(ErrorCode.OVERLOADED));
+        home.handler = request -> createError(ErrorCode.POSITION_TOO_OLD);
+
+        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, Duration.ofMillis(500)))
+                .hasMessageContaining("UNAVAILABLE");
     }
 
     @Test

@@ -127,12 +127,16 @@ public final class LeaderChoice {
         return preferSites(stalledSites & sites, acceptingSites);
     }
 
-    /** Returns whether this site is being demoted while a row site is down. The live row sites may all be copying its rows. */
+    /**
+     * Returns whether this site is being demoted while a row site is down, or all have full disks. The live row sites may all be
+     * copying its rows, or lack the space for them.
+     */
     private boolean mayHaveOnlyRows(Replica replica, VoterSet voters) {
         int rowSites = Placements.getRowSites(replica.getPlacement());
         return replica.isChangingRowSites()
                 && !SiteSets.contains(rowSites, topology.getSite())
-                && (rowSites & ~voters.getLiveSites()) != 0;
+                && ((rowSites & ~voters.getLiveSites()) != 0
+                        || (rowSites & voters.getWritableSites(runtime.isDiskFull())) == 0);
     }
 
     /**

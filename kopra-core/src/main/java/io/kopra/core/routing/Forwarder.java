@@ -214,8 +214,11 @@ public final class Forwarder {
     private void sendResponse(int memberId, ForwardedResponse.Builder reply) {
         Response response = reply.getResponse();
         int byteCount = response.getSerializedSize();
+        // The results of long scans are already encoded, as unknown fields.
+        boolean hasRows = response.getResultsCount() + response.getChangesCount() > 0
+                || response.getUnknownFields().hasField(Response.RESULTS_FIELD_NUMBER);
         if (byteCount >= MIN_REFUSABLE_RESPONSE_BYTES
-                && response.getResultsCount() + response.getChangesCount() > 0
+                && hasRows
                 && messenger.isBacklogged(memberId, Messenger.selectLane(byteCount))) {
             reply.setResponse(PendingCall.createErrorResponse(
 

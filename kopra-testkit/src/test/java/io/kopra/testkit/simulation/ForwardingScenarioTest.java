@@ -13,14 +13,19 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.core.proto.Call;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.SimulatedConnection;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which a node passes calls to another node of its site, which is not its peer. */
 class ForwardingScenarioTest {
@@ -91,6 +96,32 @@ class ForwardingScenarioTest {
         assertThat(response.getResultsList())
                 .filteredOn(result -> result.getValue().size() == 1_000_000)
                 .hasSize(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 1_001})
+    void forwardedScansLeaveHalfOfTheLinkToReplication(int scanLimit) {
+        Request.Builder read = prepareLargeReadOnSlowLinks().toBuilder();
+        read.getReadBuilder()
+                .clearQueries()
+                .addQueriesBuilder()
+                .getScanBuilder()
+                .setLimit(scanLimit);
+        AtomicLong responseBytes = new AtomicLong();
+        script.addRule(transmission -> transmission.getFrame().getNodeMessagesList().stream()
+                .filter(message -> transmission.getSender().getSite() == A)
+                .forEach(message ->
+                        responseBytes.addAndGet(message.getForwardedResponse().getSerializedSize())));
+
+        Call.Builder call =
+                Call.newBuilder().setRequest(read.setTimeoutMillis(20_000)).setConnectionId(1);
+        SimulatedConnection connection = new SimulatedConnection(script.cluster);
+        for (int index = 0; index < 20; index++) {
+            script.getMachine(D).submitCall(call.clone(), connection, _ -> {});
+            script.runFor(LEASE_NANOS / 100);
+        }
+
+        assertThat(responseBytes).hasValueBetween(1L << 20, 10L << 20);
     }
 
     /** Writes a row of 1 MB, limits the links to 1 MiB/s, and returns a request that reads the row 7 times. */

@@ -17,6 +17,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Response;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -90,6 +91,11 @@ class FullDiskScenarioTest {
         putRows(20, 21);
         restart.run();
         script.runFor(5 * LEASE_NANOS);
+
+        assertThat(getCommitPosition(C)).isEqualTo(deletePosition);
+        assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isFalse();
+
+        script.runFor(RESCAN_NANOS);
 
         assertThat(getCommitPosition(C)).isEqualTo(deletePosition);
         assertThat(script.describeReplica(GROUP_ID, D).getHasRows()).isFalse();
@@ -355,6 +361,34 @@ class FullDiskScenarioTest {
         releases.forEach(Runnable::run);
         script.awaitSettledMembers();
         script.auditCluster();
+    }
+
+    @Test
+    void demotedReplicaServesWhileNoRowSiteHasSpaceForTheRows() {
+        CommitRequest.Builder commit = createCommit();
+        commit.getSetPlacementBuilder().setHomeSite("b").addAllFullSites(List.of("b", "c", "d"));
+        executeCommit(commit);
+        script.runFor(8 * LEASE_NANOS);
+        fillDisks(B, D);
+        script.getHardware(B).spareBytes = 0;
+        script.getHardware(D).spareBytes = 0;
+        script.commitWrite(C);
+        fillDisks(A);
+        script.getHardware(A).spareBytes = 0;
+        setFullSites("a", "b", "d");
+        script.runFor(8 * LEASE_NANOS);
+
+        for (int site : List.of(C, B, D)) {
+            for (int index = 0; index < 4; index++) {
+                Response response =
+                        script.submit(site, script.createRead(GROUP_ID)).awaitResponse();
+                assertThat(response.getError().getMessage())
+                        .as("the error of a read beside the demoted replica")
+                        .isEmpty();
+                script.runFor(LEASE_NANOS);
+            }
+        }
+        deleteGroup();
     }
 
     private void addNode() {

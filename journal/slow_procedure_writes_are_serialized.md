@@ -10,7 +10,7 @@ A regression of [procedure_writes_exhaust_heap](procedure_writes_exhaust_heap.md
 
 **Fix.** The permits of procedures and deliveries are divisible, into 64 units of 256 KiB. A call takes the units for the most that it has carried, read or written so far, and 16 MiB take a whole permit.
 - A call that finds its units free does not restart.
-- A refused call waits for the size that was refused. If it outgrows that and is refused again, it waits for a whole permit.
+- A refused call waits for the size that was refused. If it outgrows that and is refused again, it waits for [twice the size](blocking_readers_escalate_to_whole_permit.md) (at first, for a whole permit).
 - A call that holds units may take more before the waiters do. No new call may, so a waiter for a whole permit does not starve.
 
 **Options.** A separate budget for writes would have added to [the sum of the budgets](budgets_exceed_small_heap.md), and left procedures with a large argument or large reads serial.

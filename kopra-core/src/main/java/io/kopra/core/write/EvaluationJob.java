@@ -172,9 +172,9 @@ final class EvaluationJob {
                     ? evaluator.evaluateCall(call, context)
                     : evaluator.refuseCall(call, context, input.refusal());
         } catch (LargeJobException exception) {
-            // A call that has outgrown a part of a permit waits for a whole one, which bounds its restarts.
+            // A call that has outgrown a part of a permit waits for twice its size, which bounds its restarts.
             largeCall = new WriteQueue.LargeCall(
-                    input.call(), hasStartedWithPermit ? Long.MAX_VALUE : meteredRows.getRefusedBytes());
+                    input.call(), (hasStartedWithPermit ? 2 : 1) * meteredRows.getRefusedBytes(), hasStartedWithPermit);
             throw exception;
         }
         return switch (evaluation) {
@@ -216,8 +216,8 @@ final class EvaluationJob {
      * Returns the size of the largest entry of the finished job. Returns 0 if the job has held all its units from the start: the
      * permits bound the sum of such jobs, so their entries need no second admission. They do not bound jobs that take the same units in turn.
      */
-    int measureUnreservedEntry() {
-        if (hasStartedWithPermit && finalPermitBytes <= initialPermitBytes) {
+    int measureUnreservedEntry(boolean hasOutgrownEarlierPermit) {
+        if (hasStartedWithPermit && !hasOutgrownEarlierPermit && finalPermitBytes <= initialPermitBytes) {
             return 0;
         }
         int maxEntryBytes = 0;

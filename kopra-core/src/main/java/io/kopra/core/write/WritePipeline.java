@@ -195,13 +195,13 @@ public final class WritePipeline {
 
     /** Any number of jobs may have started before the tails were full. Those that end later run again once there is space. */
     private void finishJob(Replica replica, WriteQueue queue, EvaluationJob job) {
-        int entryBytes = job.measureUnreservedEntry();
+        int entryBytes = job.measureUnreservedEntry(queue.largeCall != null && queue.largeCall.hasOutgrownPermit());
         boolean isLarge = entryBytes >= HeapTails.LARGE_TAIL_BYTES;
         if (entryBytes > 0 && replicas.getTails().isFull(isLarge)) {
             // The next run starts with all the units of this one, so it is discarded again only if it needs more.
             long permitBytes = Math.max(entryBytes, job.getFinalPermitBytes());
             queue.largeCall = isLarge
-                    ? new WriteQueue.LargeCall(job.getInputs().getFirst().call(), permitBytes)
+                    ? new WriteQueue.LargeCall(job.getInputs().getFirst().call(), permitBytes, false)
                     : null;
             queue.overlay = null;
             proposeResults(replica, queue, job, List.of());

@@ -18,8 +18,12 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     /** A response that waits for {@code position} to commit. {@code hasEntry} says that the entry there is its own. */
     record Reply(PendingCall call, Response response, long position, boolean hasEntry) {}
 
-    /** A call that turned out to read or write too much for a small job, and the size for which it needs a permit. */
-    record LargeCall(PendingCall call, long byteCount) {}
+    /**
+     * A call that turned out to read or write too much for a small job, and the size for which it needs a permit.
+     *
+     * @param hasOutgrownPermit the call was refused while it held a part of a permit, so many such calls may restart together
+     */
+    record LargeCall(PendingCall call, long byteCount, boolean hasOutgrownPermit) {}
 
     final ArrayDeque<PendingCall> waitingCalls = new ArrayDeque<>(2);
     final ArrayDeque<Reply> replies = new ArrayDeque<>(2);

@@ -180,6 +180,34 @@ class WriteMemoryScenarioTest {
     }
 
     @Test
+    void slowProceduresThatOutgrowTheirPermitsStillRunConcurrently() {
+        startWithBudgetOfSmallestHeap();
+        List<String> groupIds = ScriptedCluster.listGroupIds(32);
+        script.createGroups(groupIds);
+        List<Mutation> puts =
+                List.of(Mutations.createPut(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[600_000])));
+        long callNanos = LEASE_NANOS / 4;
+        List<Response> responses = new ArrayList<>();
+        long startNanos = script.getNowNanos();
+
+        // The calls start with two units each, which leaves none for their writes.
+        for (int index = 0; index < groupIds.size(); index++) {
+            Action action = script.testbed.registry().createAction(null, puts, List.of(), 0, callNanos);
+            Call call = Call.newBuilder()
+                    .setRequest(script.createWrite(groupIds.get(index), action).toBuilder()
+                            .setRequestId(Integer.MAX_VALUE - index)
+                            .setTimeoutMillis(20_000))
+                    .setExpansionBytes(MeteredReader.SMALL_JOB_BYTES)
+                    .build();
+            script.getMachine(A).submitCall(call, responses::add);
+        }
+        script.runUntil(() -> responses.size() == groupIds.size());
+
+        assertThat(responses).noneMatch(Response::hasError);
+        assertThat(script.getNowNanos() - startNanos).isLessThan(8 * callNanos);
+    }
+
+    @Test
     void slowProcedureBehindALargePutDoesNotDelayAnotherGroupsPut() {
         startWithBudgetOfSmallestHeap();
         script.createGroups(List.of("busy"));

@@ -36,6 +36,9 @@ Write-backs seemed to copy entries, but already share them.
 - Dividing a leader's budget by its peers slows a single busy site, and does not protect a follower with a smaller heap or more peers.
 - Refusing work by the heap's measured use needs a recent full collection, and the simulator could not repeat it.
 - One budget for all stages is the remaining fix. It must count an entry once, although its tail, its batch and several links refer to it. Unsent frames, 60 MiB in the last dump, have only a limit for each link.
+- A limit for the unsent frames of all links was examined for 0.5.0, and no variant is safe. If a full budget drops new frames, the links to a few paused peers hold it, and large writes to a healthy majority stop until those
+  connections fail. If each link may still queue one frame, the sum still grows with the peers. Evicting other links' frames frees none that is being written, and on slow links the resends can evict each other indefinitely.
+  Accepts also share the bytes of their tails, so dropping them would often free nothing.
 
 **Cost.** A large frame waits for one more iteration of the event loop. A refused accept is sent twice. While all sites write much, a leader with the smallest heap has one entry of 15 MB in flight instead of three.
 

@@ -47,7 +47,7 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 | `ReplicaTable`, the eviction queue, the dirty list | G replicas and the pinned ones; G / 128 when idle |
 | `HeaderCache`; `RecentRecords` | 4 G headers off the heap; 4 G bytes |
 | `ReplicaCache`: actions that wait for a load | 100,000. Messages and calls of 16 KiB or more: B and one item |
-| Own tails | B for elections, B less the other leaders' tails and at least B / 4 for large writes, 2 B for small writes, with 160 bytes for each mutation. One item more for each permit |
+| Own tails | B for elections, B less the other leaders' tails and at least B / 4 for large writes, 2 B for small writes, with 160 bytes for each mutation. One item more for each permit, or [what its units covered at the start](partial_permits_bypass_tail_budget.md) |
 | Other leaders' tails | 1.5 B, one item, and one more each second, for accepts of 16 KiB or more; what those leaders propose in smaller ones. Above B, idle ones of 16 KiB or more are evicted after their 1 s check |
 | `TailLoader` | B being read, or one item. Loads wait above B of other leaders' tails, except one each second |
 | `Recovery` | B / 1,280 committed entries and one batch; the tails in the WAL; the stored tails that a record commits in part; a replica for each group in the WAL |
@@ -135,7 +135,7 @@ Later runs, of other volumes and shapes. Each finished its work unless the row s
 | 900,000 keys of 1,000 bytes, short keys between them, and `erase-deleted` | 57 MiB | 70 s |
 | Five sites; 30 messages of 20,000 puts for 100 receivers each | 75 MiB | 77 s |
 | Watches and commits of 100,000 mutations: 3,000 of one range; 500 of distinct ranges; 300 on range deletes | 117 MiB | 167 s; 62 s; 43 s |
-| The same with 30,000 watches of one row each | In the same run | Unfinished: 19,494 had their change after 200 s, which is the rate of the budget for selections |
+| The same with 30,000 watches of one row each | 32 MiB, in a later run; at most 132 MiB after a young collection | 302 s, at the rate of the budget for selections. Each had its row once, and another group's writes took at most 0.6 s |
 | SIGKILL after 600,000 groups with ids of 200 bytes, `storage_memory_mib: 1400` | 161 MiB | 41 s |
 | A rebuild with 5.4 million retained entries and a short id | 90 MiB | 44 s |
 | A new full site for 200 groups of 50,000 small rows | 53 MiB | 15 s |

@@ -176,6 +176,12 @@ In a profile at 18,000 offered and 6,400 served, a refusal took about 19 µs and
 71%, unless batching makes served calls cheaper. Writing their responses one by one was 24% of the core, which the second variant was meant to share. The share follows the measured capacity more than the build:
 the same machine gave 5,105 and 9,496 within ten minutes, so a run can offer far more than 2.5 times what its core then does. Leaving calls unread would cost nothing, but 15 s of them would take over 2 s to refuse afterwards.
 
+### Release 0.5.0
+
+One cluster of three sites, with one node confined to one core, 800 connections and no `mail`. An earlier ramp gave a capacity of 16,700 a second. Three overloads of 15 s at 42,000 were served at 80%, 129% and 92% of that.
+The only error was `OVERLOADED`, and the node had at most 79 MiB live after a full collection. At 8,400 a second, the first second after each overload was served in full, but the lowest later seconds had 82%, 92% and 72%, up to 9 s later.
+One second before the first overload had 92% too. So recovery within 2 s is still not shown, and nothing was changed.
+
 ## Twice the capacity on five machines
 
 Five four-core virtual machines ran `mail` on 100,000 groups at 60,000 a second, with 210,000 for 30 s. One run each.

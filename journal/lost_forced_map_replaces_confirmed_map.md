@@ -19,6 +19,6 @@ only the time, so for those 17 minutes it ranked below the lost branch.
 
 **Cost.** A later forced map, at a node that never had this one, outranks it only by the time between the two.
 
-**Not covered**, by arithmetic. A map that is forced while the version is still ahead adds the margin again. If a lost branch has `n` such steps, a map that is confirmed within `n` times 17 minutes still ranks below it.
+**Not covered.** A map that was forced while the version was still ahead added the margin again. That was [fixed later](lost_forced_map_outranks_after_margin.md).
 
 **Test.** `LostMapScenarioTest.lostForcedMapOfAMinorityDoesNotUndoAConfirmedChange`.

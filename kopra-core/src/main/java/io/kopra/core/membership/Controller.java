@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * as the controller for a while; that is safe, because each change is a transaction on the map that it was planned from.
  */
 final class Controller {
+    /** Each jump adds up to 8 s to a version that is ahead of the time. A larger lead than this shows a wrong clock. */
+    private static final long MAX_VERSION_LEAD_MILLIS = OperatorChanges.FORCED_VERSION_STEP + (1 << 18);
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final FailureDetector detector;
@@ -174,9 +177,19 @@ final class Controller {
         if (successor.getVersion() - previous.getVersion() < OperatorChanges.FORCED_VERSION_STEP) {
             return successor;
         }
-        long version =
-                ProvisionalMaps.computeUnusedVersion(previous, getWallMillis()) + OperatorChanges.FORCED_VERSION_STEP;
-        return ProvisionalMaps.assignVersion(ProvisionalMaps.markConfirmed(successor), version);
+        return ProvisionalMaps.assignVersion(
+                ProvisionalMaps.markConfirmed(successor), computeForcedVersion(previous, getWallMillis()));
+    }
+
+    /**
+     * Adds the margin to the time, and not to a version that has it already, so that branches have the order of their times
+     * (journal/lost_forced_map_outranks_after_margin.md). Only a clock that is far behind {@code previous} gives no such order.
+     */
+    static long computeForcedVersion(ShardMap previous, long wallMillis) {
+        long unusedVersion = ProvisionalMaps.computeUnusedVersion(previous, wallMillis);
+        return previous.getVersion() - wallMillis > MAX_VERSION_LEAD_MILLIS
+                ? unusedVersion + OperatorChanges.FORCED_VERSION_STEP
+                : Math.max(unusedVersion, wallMillis + OperatorChanges.FORCED_VERSION_STEP);
     }
 
     private long getWallMillis() {

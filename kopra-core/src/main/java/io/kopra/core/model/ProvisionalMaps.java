@@ -36,11 +36,14 @@ public final class ProvisionalMaps {
                 wallMillis, previous.getVersion() + MIN_VERSION_GAP + Math.floorMod(wallMillis, MIN_VERSION_GAP));
     }
 
-    /** Gives {@code version} to {@code shardMap}, and to the shard epochs that it starts. */
+    /** Gives {@code version} to {@code shardMap}, and to the shard epochs and joins that it starts. */
     public static ShardMap assignVersion(ShardMap shardMap, long version) {
-        return replaceEpochs(shardMap, epoch -> epoch == shardMap.getVersion() ? version : epoch)
-                .setVersion(version)
-                .build();
+        ShardMap.Builder builder = replaceEpochs(shardMap, epoch -> epoch == shardMap.getVersion() ? version : epoch);
+        builder.getShardsBuilderList().stream()
+                .flatMap(shard -> shard.getJoinsBuilderList().stream())
+                .filter(join -> join.getEpoch() == shardMap.getVersion())
+                .forEach(join -> join.setEpoch(version));
+        return builder.setVersion(version).build();
     }
 
     /**

@@ -2,6 +2,7 @@ package io.kopra.core.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,20 @@ class ProvisionalMapsTest {
         assertThat(firstVersion)
                 .isGreaterThan(JUMPED_MAP.getVersion())
                 .isNotEqualTo(ProvisionalMaps.computeUnusedVersion(JUMPED_MAP, 2000));
+    }
+
+    @Test
+    void assignedVersionReplacesOnlyTheJoinEpochsThatTheMapStarts() {
+        ShardMap.Builder shardMap = createMap(9, 1).toBuilder();
+        shardMap.getShardsBuilder(0)
+                .addJoins(Join.newBuilder().setEpoch(4))
+                .addJoins(Join.newBuilder().setEpoch(9));
+
+        assertThat(ProvisionalMaps.assignVersion(shardMap.build(), 7)
+                        .getShards(0)
+                        .getJoinsList())
+                .extracting(Join::getEpoch)
+                .containsExactly(4L, 7L);
     }
 
     private static ShardMap createMap(long version, int voterId) {

@@ -18,10 +18,10 @@ import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostMapScenarioTest {
     private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
     private final List<Machine> systemMachines;
-    private final Map<Machine, MachineData.Backup> backups;
+    private final Map<Machine, MachineData.Backup> backups = new HashMap<>();
     private final List<String> otherGroupIds;
 
     LostMapScenarioTest() {
@@ -45,12 +45,7 @@ class LostMapScenarioTest {
         otherGroupIds = ScriptedCluster.listGroupIds(16).stream()
                 .filter(groupId -> !systemMachines.contains(script.cluster.findVoter(groupId, A)))
                 .toList();
-        List<Runnable> restarts = killMachines(systemMachines);
-        backups = systemMachines.stream()
-                .collect(Collectors.toMap(
-                        machine -> machine, machine -> machine.getData().createBackup()));
-        restarts.forEach(Runnable::run);
-        script.runFor(2 * LEASE_NANOS);
+        backUpSystemMachines();
     }
 
     @ParameterizedTest
@@ -94,6 +89,27 @@ class LostMapScenarioTest {
 
     @Test
     void lostForcedMapOfAMinorityDoesNotUndoAConfirmedChange() {
+        assertAddedNodeSurvivesLostForcedMap();
+    }
+
+    /** The map that is confirmed after the reboot is ahead of the time when the forced map is computed from it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostForcedMapAfterARebootDoesNotUndoAConfirmedChange(boolean isBackupAfterReboot) {
+        Runnable restartOtherMachine = listOtherMachines().getFirst().killProcess();
+        systemMachines.stream().map(Machine::cutPower).toList().forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(getLatestMap().getVersion()).isGreaterThan(SimulatedClock.START_WALL_MILLIS + 1_000_000);
+        restartOtherMachine.run();
+        script.runFor(5 * LEASE_NANOS);
+        if (isBackupAfterReboot) {
+            backUpSystemMachines();
+        }
+
+        assertAddedNodeSurvivesLostForcedMap();
+    }
+
+    private void assertAddedNodeSurvivesLostForcedMap() {
         List<Machine> otherMachines = listOtherMachines();
         List<Runnable> majorityRestarts = killMachines(otherMachines.subList(0, 2));
         Runnable restartSkippedMachine = systemMachines.get(A).killProcess();
@@ -136,6 +152,13 @@ class LostMapScenarioTest {
         assertThat(script.changeMembership(script.cluster.getMachines().indexOf(systemMachines.getFirst()), change))
                 .isNull();
         script.awaitSettledMembers();
+    }
+
+    private void backUpSystemMachines() {
+        List<Runnable> restarts = killMachines(systemMachines);
+        systemMachines.forEach(machine -> backups.put(machine, machine.getData().createBackup()));
+        restarts.forEach(Runnable::run);
+        script.runFor(2 * LEASE_NANOS);
     }
 
     private void restoreSystemMachines() {

@@ -100,8 +100,11 @@ public final class Runs {
             NodeRecord own, ShardMap previous, ShardMap next, Map<Integer, Long> copiedJoinEpochs) {
         int memberId = own.getMemberId();
         if (ShardRecords.findMemberById(next, memberId) == null) {
-            return "Member %d was replaced or decommissioned: shard map version %d does not contain it"
-                    .formatted(memberId, next.getVersion());
+            return memberId > next.getLastMemberId()
+                    ? "Shard map version %d is from a branch that has never added member %d"
+                            .formatted(next.getVersion(), memberId)
+                    : "Member %d was replaced or decommissioned: shard map version %d does not contain it"
+                            .formatted(memberId, next.getVersion());
         }
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
             Shard before = previous.getShards(shard);
@@ -127,11 +130,13 @@ public final class Runs {
     /**
      * Returns whether the member is removed, and another has a whole copy of each of its shards. After the recovery of a lost
      * majority, after a force-start that skipped it, or at an address that is still a member's, an operator may need this disk.
+     * A map with a lower {@code last_member_id} is from another branch, whose voters have not copied this member's shards.
      */
     static boolean isDataRedundant(NodeRecord own, ShardMap previous, ShardMap next) {
         Member member = ShardRecords.findMemberById(previous, own.getMemberId());
         return member != null
                 && !member.getIsAbandoned()
+                && next.getLastMemberId() >= previous.getLastMemberId()
                 && ShardRecords.findMember(
                                 next,
                                 other -> other.getMemberId() == member.getMemberId()

@@ -97,6 +97,24 @@ class RunsTest {
                 .isEqualTo(isLoss);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, false", "5, true"})
+    void dataIsRedundantOnlyUnderAMapThatKnowsEveryEarlierMemberId(int lastMemberId, boolean expected) {
+        ShardMap previous = ShardMap.newBuilder()
+                .addMembers(Member.newBuilder().setMemberId(5).setAddress("a2:1"))
+                .addShards(Shard.newBuilder().addMemberIds(5))
+                .setLastMemberId(5)
+                .build();
+        ShardMap next = ShardMap.newBuilder()
+                .addMembers(Member.newBuilder().setMemberId(1).setAddress("a1:1"))
+                .addShards(Shard.newBuilder().addMemberIds(1))
+                .setLastMemberId(lastMemberId)
+                .build();
+
+        assertThat(Runs.isDataRedundant(OWN_RECORD.toBuilder().setMemberId(5).build(), previous, next))
+                .isEqualTo(expected);
+    }
+
     @Test
     void dataOfAnAbandonedMemberIsNeverRedundant() {
         ShardMap previous = ShardMap.newBuilder()

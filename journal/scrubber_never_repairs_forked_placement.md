@@ -30,7 +30,7 @@ A wrong guess: with three sites, losing every rejection was expected to leave an
 
 **Cost.** One query and one header read at each witness for each comparison. While a storage site is down, a finding stays a problem. A repair in progress takes two of the 16 stored findings.
 
-**Not covered.** A shorter side that catches up by copying the rows is not named. An asker that has become a witness and finds no side to keep may hold an unrepaired finding that it cannot clear after later writes.
+**Not covered.** A shorter side that catches up by copying the rows is not named. An asker that has become a witness and finds no side to keep could hold an unrepaired finding after later writes, which was [fixed later](former_asker_keeps_finding.md).
 
 **Tests.** `PlacementForkScenarioTest`: 14 forks on three and five sites, of which six failed before the fix; lost rejections; a write during the repair; and healthy groups with a changing placement and a lagging replica, which get no rejection.
 The guards against discarding the last copy were not switched off in turn.

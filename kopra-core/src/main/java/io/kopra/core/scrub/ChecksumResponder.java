@@ -67,7 +67,10 @@ final class ChecksumResponder {
     }
 
     private void answerQuery(Replica replica, Query query) {
-        waitingQueries.removeState(replica);
+        // Another site's query may still wait, and its comparison would block the group's next one until its timeout.
+        if (query.equals(waitingQueries.findState(replica))) {
+            waitingQueries.removeState(replica);
+        }
         ScrubMessage.Builder reply = ScrubMessage.newBuilder().setPosition(query.position());
         if (!replica.hasRows() || replica.getCommitPosition() != query.position()) {
             sendReply(replica, query, reply.setRefusal(true));

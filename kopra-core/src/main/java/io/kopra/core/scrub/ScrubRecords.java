@@ -53,6 +53,11 @@ final class ScrubRecords {
         return record.getDivergencesList().stream().anyMatch(divergence -> isUnrepaired(divergence, groupId));
     }
 
+    boolean hasUnrepairedDivergenceBefore(String groupId, long position) {
+        return record.getDivergencesList().stream()
+                .anyMatch(divergence -> isUnrepaired(divergence, groupId) && divergence.getPosition() < position);
+    }
+
     /** A repaired one stays on record, because the discarded rows may have held acknowledged commits. */
     void removeUnrepairedDivergence(String groupId) {
         if (hasUnrepairedDivergence(groupId)) {

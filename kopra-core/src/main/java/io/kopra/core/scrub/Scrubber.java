@@ -58,6 +58,9 @@ public final class Scrubber {
         int awaitedSites;
         int repliedSites;
 
+        /** The sites that have an unrepaired finding, and whose logs are too short for a comparison of their own. */
+        int laggingFinderSites;
+
         Comparison(long position, int awaitedSites, long deadlineNanos) {
             this.position = position;
             this.awaitedSites = awaitedSites;
@@ -215,11 +218,9 @@ public final class Scrubber {
         if (voters == null || comparisons.findState(replica) != null) {
             return;
         }
-        int sites = Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites();
-        int leaderSite = replica.getPromisedBallot().getSite();
-        int askingSite = SiteSets.contains(sites, leaderSite) ? leaderSite : Integer.numberOfTrailingZeros(sites);
-        boolean isAsking =
-                askingSite == topology.getSite() || isRecheck || records.hasUnrepairedDivergence(replica.getGroupId());
+        int sites = getLiveRowSites(replica, voters);
+        boolean hasFinding = records.hasUnrepairedDivergence(replica.getGroupId());
+        boolean isAsking = isRegularAsker(replica, voters) || isRecheck || hasFinding;
         if (isAsking && SiteSets.countSites(sites) > 1) {
             int askedSites = sites | (voters.getLiveSites() & topology.getStorageSites());
             Comparison comparison = new Comparison(replica.getLastPosition(), askedSites, computeDeadlineNanos());
@@ -231,8 +232,19 @@ public final class Scrubber {
                     replica,
                     askedSites,
                     comparison,
-                    ScrubMessage.newBuilder().setQuery(true).setState(state));
+                    ScrubMessage.newBuilder().setQuery(true).setState(state).setHasFinding(hasFinding));
         }
+    }
+
+    private static int getLiveRowSites(Replica replica, VoterSet voters) {
+        return Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites();
+    }
+
+    private boolean isRegularAsker(Replica replica, VoterSet voters) {
+        int sites = getLiveRowSites(replica, voters);
+        int leaderSite = replica.getPromisedBallot().getSite();
+        int askingSite = SiteSets.contains(sites, leaderSite) ? leaderSite : Integer.numberOfTrailingZeros(sites);
+        return askingSite == topology.getSite();
     }
 
     private void handleQuery(Replica replica, int site, ScrubMessage query) {
@@ -244,6 +256,34 @@ public final class Scrubber {
             rechecks.addGroup(replica.getGroupId());
         }
         responder.handleQuery(replica, site, query.getPosition(), SiteSets.contains(rowSites, topology.getSite()));
+        if (query.getHasFinding() && replica.getCommitPosition() > query.getPosition()) {
+            compareForLaggingFinder(replica, site);
+        }
+    }
+
+    /** Only the regular asker does this, or two followers of a busy group would trigger each other's queries forever. */
+    private void compareForLaggingFinder(Replica replica, int site) {
+        VoterSet voters = localVoter.findVoters(replica);
+        if (voters != null && isRegularAsker(replica, voters) && hasCapacity()) {
+            startComparison(replica, false);
+        }
+        Comparison comparison = comparisons.findState(replica);
+        if (comparison != null) {
+            comparison.laggingFinderSites |= SiteSets.of(site);
+        }
+    }
+
+    /** A confirmation says nothing of rows that it has not compared, and a delayed one may precede the finding. */
+    private void handleConfirmation(Replica replica, ScrubMessage confirmation) {
+        if ((!replica.hasRows() || SiteSets.contains(confirmation.getKeptSites(), topology.getSite()))
+                && records.hasUnrepairedDivergenceBefore(replica.getGroupId(), confirmation.getPosition())) {
+            clearFinding(replica);
+        }
+    }
+
+    private void clearFinding(Replica replica) {
+        records.removeUnrepairedDivergence(replica.getGroupId());
+        rechecks.removeGroup(replica.getGroupId());
     }
 
     private long computeDeadlineNanos() {
@@ -266,6 +306,7 @@ public final class Scrubber {
                 }
             }
             case CHECKSUM, REFUSAL -> handleAnswer(replica, site, message);
+            case CONFIRMATION -> handleConfirmation(replica, message);
             case WALL_CLOCK_QUERY ->
                 sendMessage(
                         replica,
@@ -315,8 +356,14 @@ public final class Scrubber {
             reportDivergence(replica, comparison, chooseKeptAnswer(comparison));
         } else if (hasAllReplies(comparison)
                 && answers.stream().anyMatch(answer -> hasAllChecksums(comparison, answer))) {
-            records.removeUnrepairedDivergence(replica.getGroupId());
-            rechecks.removeGroup(replica.getGroupId());
+            clearFinding(replica);
+            if (comparison.laggingFinderSites != 0 && localVoter.findVoters(replica) != null) {
+                sendMessage(
+                        replica,
+                        comparison.laggingFinderSites,
+                        comparison,
+                        ScrubMessage.newBuilder().setConfirmation(true).setKeptSites(answeredSites));
+            }
         }
     }
 

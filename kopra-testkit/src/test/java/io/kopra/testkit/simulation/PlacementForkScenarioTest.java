@@ -9,20 +9,30 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Divergence;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.environment.DiskProof;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scrubber ends a fork whose sides have any full sites, and discards no rows of a group that has not forked. */
 class PlacementForkScenarioTest {
@@ -109,6 +119,150 @@ class PlacementForkScenarioTest {
         assertThat(listDivergences(script)).allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
     }
 
+    /** The asker may reject its own rows, which takes no link, so a fork of three sites can end without a delivered rejection. */
+    @Test
+    void forkOfThreeSitesEndsOrStaysAProblemWhileRejectionsAreLost() {
+        ScriptedCluster script = startCluster(Timing.DEFAULT, 3);
+        Runnable heal = forkGroup(script, "ac", "bc", 1, 1);
+        Runnable deliverRejections =
+                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(listDivergences(script)).isNotEmpty();
+        if (listDivergences(script).stream().allMatch(divergence -> divergence.getRepairedSitesCount() > 0)) {
+            assertOneHistory(script);
+        }
+
+        deliverRejections.run();
+        script.runFor(60 * LEASE_NANOS);
+        assertOneHistory(script);
+        assertThat(listDivergences(script)).allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerAskerClearsItsFindingOnceTheReplicasAreEqual(boolean isGroupBusy) {
+        ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
+        Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
+        Runnable deliverRejections =
+                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+        deliverRejections.run();
+        script.runUntil(() -> script.sentMessages.getLast().message().getScrub().hasRejection());
+        Runnable deliverQueries =
+                script.dropMessages(sent -> sent.message().getScrub().hasQuery());
+        script.runFor(5 * LEASE_NANOS);
+        assertOneHistory(script);
+        assertThat(getStatus(script, A).getDivergencesList())
+                .anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
+        // A leader skips the witnesses only if its full sites are its nearest ones.
+        String fullSites = IntStream.range(B, 5)
+                .mapToObj(site -> listNearestMajority(script, site))
+                .filter(sites -> !sites.contains("a"))
+                .findFirst()
+                .orElseThrow();
+        int homeSite = fullSites.charAt(0) - 'a';
+        commitPlacement(script, homeSite, fullSites);
+        script.runFor(5 * LEASE_NANOS);
+        script.commitWrite(homeSite);
+        script.commitWrite(homeSite);
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, A).getLastPosition())
+                .isLessThan(script.describeReplica(GROUP_ID, homeSite).getCommitPosition());
+
+        deliverQueries.run();
+        for (int index = 0; index < 200; index++) {
+            if (isGroupBusy) {
+                script.commitWrite(homeSite);
+            }
+            script.runFor(LEASE_NANOS);
+        }
+
+        assertOneHistory(script);
+        assertThat(listDivergences(script)).allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
+    }
+
+    @Test
+    @KnownBug(name = "finding_outlives_shard_move", failure = "the findings of the drained node")
+    void drainedNodeClearsItsFindingOnceTheReplicasAreEqual() {
+        ScriptedCluster script = startCluster(
+                ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), Duration.ofNanos(5 * LEASE_NANOS)), 5);
+        Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
+        Runnable deliverRejections =
+                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(getStatus(script, A).getDivergencesList())
+                .anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
+        Member node = script.cluster.addMachine(A).createMember();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setAdd(node)))
+                .isNull();
+        script.awaitSettledMembers();
+        String drainedName = getStatus(script, A).getNodeName();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDrain(drainedName)))
+                .isNull();
+        script.awaitSettledMembers();
+
+        deliverRejections.run();
+        script.runFor(100 * LEASE_NANOS);
+
+        assertThat(IntStream.rangeClosed(B, 5))
+                .flatMap(index -> getStatus(script, index).getDivergencesList())
+                .allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
+        assertThat(getStatus(script, A).getDivergencesList())
+                .as("the findings of the drained node")
+                .allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
+    }
+
+    @Test
+    void refusalOfAnOutdatedQueryLeavesTheWaitingQueryToBeAnswered() {
+        ScriptedCluster script = startCluster(
+                ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), Duration.ofNanos(LEASE_NANOS)), 3);
+        commitPlacement(script, A, "abc");
+        List<Frame> queryFrames = new ArrayList<>();
+        script.addRule(transmission -> {
+            if (transmission.getReceiver().getSite() == C
+                    && transmission.containsGroupMessage(GroupMessage.KindCase.SCRUB)) {
+                queryFrames.add(transmission.getFrame());
+            }
+        });
+        script.runUntil(() -> !queryFrames.isEmpty());
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable endLag = script.dropMessages(
+                sent -> sent.receiverSite() == C && !sent.message().hasScrub());
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS / 4);
+        int frameCount = queryFrames.size();
+        script.runUntil(() -> queryFrames.size() > frameCount);
+        long position = script.sentMessages.stream()
+                .mapToLong(sent -> sent.message().getScrub().getPosition())
+                .max()
+                .orElseThrow();
+        script.runFor(LEASE_NANOS / 4);
+        script.sentMessages.clear();
+
+        script.getMachine(C).deliverFrame(queryFrames.getFirst());
+        script.runFor(LEASE_NANOS / 4);
+        endLag.run();
+        script.runFor(3 * LEASE_NANOS);
+
+        assertThat(script.sentMessages)
+                .filteredOn(sent -> sent.senderSite() == C)
+                .map(sent -> sent.message().getScrub())
+                .anyMatch(answer -> answer.hasRefusal() && answer.getPosition() < position)
+                .as("the answers to the waiting query")
+                .anyMatch(answer -> answer.getPosition() == position);
+    }
+
     /** C lags behind two changes of the placement, and the new full sites cannot copy the rows meanwhile. */
     @ParameterizedTest
     @CsvSource({"3, ac, ab, bc", "3, abc, ab, ba", "5, acd, abe, bde"})
@@ -140,6 +294,20 @@ class PlacementForkScenarioTest {
                 .noneMatch(sent -> sent.message().getScrub().hasRejection());
         assertThat(listDivergences(script)).isEmpty();
         script.auditCluster();
+    }
+
+    /** Returns the letters of {@code site} and of its two nearest sites. */
+    private static String listNearestMajority(ScriptedCluster script, int site) {
+        NodeStatus status = getStatus(script, site);
+        return status.getPeersList().stream()
+                .sorted(Comparator.comparingLong(PeerStatus::getRoundTripMicros))
+                .limit(2)
+                .map(PeerStatus::getSiteName)
+                .collect(Collectors.joining("", status.getSiteName(), ""));
+    }
+
+    private static NodeStatus getStatus(ScriptedCluster script, int site) {
+        return Objects.requireNonNull(script.getMachine(site).getStatus());
     }
 
     private static ScriptedCluster startCluster(Timing timing, int siteCount) {

@@ -23,7 +23,7 @@ A vacant join no longer counts as a copy.
 
 **Cost.** In this case alone, the second forced node's shards stay unavailable until c1 returns or is declared lost, although two of their voters run.
 
-**Not covered.** A cycle that 0.4.0 has already recorded is not broken. By reading, it ends when nodes added to site b own all of a1's shards.
+**Not covered.** A cycle that 0.4.0 has already recorded [needs another node](stored_abandoned_cycle_never_rebuilt.md).
 
 **Tests.** `MapPlannerTest.abandonsNoTwoMembersThatAreSourcesOfEachOthersShards`, and `ForcedStartScenarioTest.secondForcedStartLeavesNoAbandonedMembersThatWaitForEachOther` for both ways on.
 The first was the test of the open bug, which required both members to be abandoned. Its assertions on the final map are unchanged.

@@ -11,6 +11,7 @@ import io.kopra.core.model.SiteSets;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -272,6 +273,7 @@ final class MapPlanner {
         for (Member owner : owners) {
             if (owner.getIsAbandoned()) {
                 // A copy would continue from the abandoned history on its disk.
+                reassignJoinsIfInCycle(owner, owners);
                 continue;
             }
             int ownerId = owner.getMemberId();
@@ -292,6 +294,23 @@ final class MapPlanner {
                     movingCount++;
                 }
             }
+        }
+    }
+
+    /**
+     * Release 0.4.0 could store abandoned members that wait for each other's rebuild. Another node of the site ends that by
+     * joining the shards that {@code abandoned} has left vacant.
+     */
+    private void reassignJoinsIfInCycle(Member abandoned, List<Member> owners) {
+        Set<Integer> abandonedIds = Set.of(abandoned.getMemberId());
+        Optional<Member> substitute = owners.stream()
+                .filter(owner -> !owner.getIsAbandoned() && observations.canJoin(owner.getMemberId()))
+                .findFirst();
+        if (substitute.isPresent() && !canRebuildInTurn(shardMap, abandonedIds)) {
+            IntStream.range(0, shardMap.getShardsCount())
+                    .filter(index -> countVacantJoins(editor.getShard(index), abandonedIds) > 0)
+                    .forEach(index -> editor.startJoin(
+                            index, abandoned.getSite(), substitute.get().getMemberId()));
         }
     }
 

@@ -15,6 +15,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MemberReport;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +55,46 @@ class MapPlannerTest {
 
     @Test
     void abandonsNoTwoMembersThatAreSourcesOfEachOthersShards() {
+        List<Member> forcedMembers = createMapWithTwoForcedMembers();
+        downIds.add(forcedMembers.getLast().getMemberId());
+        abandonSkippedMember(forcedMembers.getFirst(), getMember("b0"));
+        downIds.add(getMember("c0").getMemberId());
+        skippedIds.put(forcedMembers.getLast().getMemberId(), List.copyOf(downIds));
+        planOnce(Map.of());
+        downIds.clear();
+
+        assertAbandonedMembersAreRebuilt();
+    }
+
+    @Test
+    @KnownBug(name = "stored_abandoned_cycle_never_rebuilt", failure = "the abandoned members after all nodes returned")
+    void rebuildsAStoredCycleOfAbandonedMembersWithoutAnotherNode() {
+        storeCycleOfAbandonedMembers();
+
+        assertAbandonedMembersAreRebuilt();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "1, 2", "2, 2"})
+    void addedNodesEndAStoredCycleOfAbandonedMembers(int site, int nodeCount) {
+        storeCycleOfAbandonedMembers();
+
+        IntStream.range(0, nodeCount).forEach(index -> addNode("new" + index, site));
+
+        assertAbandonedMembersAreRebuilt();
+    }
+
+    /** Release 0.4.0 could abandon b0 in the shards of one forced member, and c0 in those of another. */
+    private void storeCycleOfAbandonedMembers() {
+        List<Member> forcedMembers = createMapWithTwoForcedMembers();
+        MapEditor editor = new MapEditor(shardMap);
+        editor.abandonMember(getMember("b0"), forcedMembers.getFirst());
+        editor.abandonMember(getMember("c0"), forcedMembers.getLast());
+        shardMap = editor.buildMap();
+    }
+
+    /** Returns the two members of site 0 that do not vote in the system shard. */
+    private List<Member> createMapWithTwoForcedMembers() {
         shardMap = ShardMaps.createShardMap(
                 "test",
                 createMap(3, 1, 64).getSitesList(),
@@ -66,16 +107,12 @@ class MapPlannerTest {
                 64);
         int systemVoterId =
                 shardMap.getShards(ShardRecords.computeSystemShard(shardMap)).getMemberIds(0);
-        List<Member> forcedMembers = listMembers(0).stream()
+        return listMembers(0).stream()
                 .filter(member -> member.getMemberId() != systemVoterId)
                 .toList();
-        downIds.add(forcedMembers.getLast().getMemberId());
-        abandonSkippedMember(forcedMembers.getFirst(), getMember("b0"));
-        downIds.add(getMember("c0").getMemberId());
-        skippedIds.put(forcedMembers.getLast().getMemberId(), List.copyOf(downIds));
-        planOnce(Map.of());
-        downIds.clear();
+    }
 
+    private void assertAbandonedMembersAreRebuilt() {
         for (int round = 0; round < 100; round++) {
             planOnce(shardMap.getMembersList().stream()
                     .filter(member -> member.getState() == MemberState.INVITED)

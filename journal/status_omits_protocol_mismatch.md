@@ -11,4 +11,4 @@
 
 **Not covered.** The command line of an earlier release, a mix of two earlier releases, and a node that the command cannot reach.
 
-**Cost.** One field of `NodeStatus`. **Test.** `ClusterStatusTest.reportsAProtocolMismatchInsteadOfSuggestingForceStart`.
+**Cost.** One field of `NodeStatus`. **Test.** `ClusterStatusTest.reportsAProtocolMismatchInsteadOfSuggestingForceStart`, and `ForceStartCommandTest` for the refusal.

@@ -123,7 +123,7 @@ public final class NodeCommand {
     }
 
     /** A recovery waits for each survivor, which may hold the only copy of a commit. Only another one gives that up. */
-    private static void checkRecoveryIsUnaffected(View view, String nodeName) {
+    static void checkRecoveryIsUnaffected(View view, String nodeName) {
         ShardMap shardMap = view.shardMap();
         Member member = ShardRecords.findMemberByName(shardMap, nodeName);
         if (member != null
@@ -149,12 +149,18 @@ public final class NodeCommand {
 
         abstract MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException;
 
+        /** Returns a line for each argument that the change leaves out. */
+        List<String> describeSkippedArguments(View view) {
+            return List.of();
+        }
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
                 View view = admin.fetchView();
                 MembershipChange.Builder change = createChange(admin, view);
+                describeSkippedArguments(view).forEach(line -> terminal.printProgress(Text.escapeText(line)));
                 ShardMap changed = admin.submitChange(view, change);
                 return describeNodes(
                         waits
@@ -248,22 +254,7 @@ public final class NodeCommand {
         public CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
-                View view = admin.fetchView();
-                List<Member> members = nodeNames.stream()
-                        .map(name -> getMemberWithData(view, name))
-                        .filter(member -> !view.isServing(member))
-                        .toList();
-                for (Member member : members) {
-                    String mismatch = ProtocolVersions.describeMismatch(view, member);
-                    if (mismatch != null) {
-                        throw new CommandException(
-                                "INVALID_REQUEST",
-                                "Node %s cannot be forced: %s".formatted(member.getNodeName(), mismatch));
-                    }
-                }
-                if (!acceptsDataLoss && !members.isEmpty()) {
-                    throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(view, members));
-                }
+                List<Member> members = selectForcedMembers(admin.fetchView());
                 View result = admin.forceStart(members);
                 members.stream()
                         .filter(member -> !result.hasData(member))
@@ -272,6 +263,26 @@ public final class NodeCommand {
                                         .formatted(member.getNodeName()))));
                 return describeNodes(result);
             }
+        }
+
+        /** Returns the named members that do not serve, or throws if they must not be forced. */
+        List<Member> selectForcedMembers(View view) {
+            List<Member> members = nodeNames.stream()
+                    .map(name -> getMemberWithData(view, name))
+                    .filter(member -> !view.isServing(member))
+                    .toList();
+            for (Member member : members) {
+                String mismatch = ProtocolVersions.describeMismatch(view, member);
+                if (mismatch != null) {
+                    throw new CommandException(
+                            "INVALID_REQUEST",
+                            "Node %s cannot be forced: %s".formatted(member.getNodeName(), mismatch));
+                }
+            }
+            if (!acceptsDataLoss && !members.isEmpty()) {
+                throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(view, members));
+            }
+            return members;
         }
 
         private static Member getMemberWithData(View view, String name) {
@@ -338,14 +349,25 @@ public final class NodeCommand {
             return change;
         }
 
+        /** The map does not tell a node that has rejoined from a survivor that was admitted before the recovery. */
+        @Override
+        List<String> describeSkippedArguments(View view) {
+            return view.shardMap().getMembersList().stream()
+                    .filter(member -> lostNames.contains(member.getNodeName()) && view.hasData(member))
+                    .map(member ->
+                            "Node %s answers with its data, so it is not declared lost. To give that data up, stop the node first"
+                                    .formatted(member.getNodeName()))
+                    .toList();
+        }
+
         /** A member that is neither reachable nor lost may hold a newer map or later commits than any that answers. */
         private Set<Integer> findLostIds(View view) {
             Set<Integer> lostIds = new TreeSet<>();
             boolean isRepeat = lostNames.stream().anyMatch(name -> isJoiningRecovery(view.shardMap(), name));
             for (String name : lostNames) {
                 Member member = ShardRecords.findMemberByName(view.shardMap(), name);
-                if (member != null && isRepeat && view.hasData(member)) {
-                    // The node has rejoined since the first command, and may have finished its copy before the others.
+                if (member != null && isRepeat && view.hasData(member) && member.getAdmissionToken() != 0) {
+                    // The node may have rejoined since the first command, and finished its copy before the others.
                     continue;
                 }
                 if (member == null || view.hasData(member)) {

@@ -50,6 +50,8 @@ class UnfinishedRecoveryTest {
             assertThatThrownBy(() -> replace.createChange(admin, view)).hasMessageContaining("`kopra node recover c1`");
             assertThatThrownBy(() -> decommission.createChange(admin, view))
                     .hasMessageContaining("`kopra node recover c1`");
+            assertThatCode(() -> NodeCommand.checkRecoveryIsUnaffected(view, "a1"))
+                    .doesNotThrowAnyException();
             decommission.nodeName = "a1";
             assertThatCode(() -> decommission.createChange(admin, view)).doesNotThrowAnyException();
         }
@@ -78,7 +80,7 @@ class UnfinishedRecoveryTest {
     @ValueSource(booleans = {false, true})
     void repeatedRecoveryIsAcceptedWhileALostNodeIsRebuilt(boolean hasOtherNodeFinished) {
         ShardMap.Builder shardMap = SHARD_MAP.toBuilder();
-        shardMap.getMembersBuilder(1).setState(MemberState.ACTIVE);
+        shardMap.getMembersBuilder(1).setState(MemberState.ACTIVE).setAdmissionToken(1);
         shardMap.getShardsBuilder(0).getJoinsBuilder(0).clearIsVacant();
         if (hasOtherNodeFinished) {
             shardMap.getShardsBuilder(0).removeJoins(0).setJoiningSites(0b010);
@@ -97,8 +99,28 @@ class UnfinishedRecoveryTest {
 
             assertThat(command.createChange(admin, view).getDeclareLost().getMemberIdsList())
                     .isEmpty();
+            assertThat(command.describeSkippedArguments(view))
+                    .singleElement()
+                    .asString()
+                    .contains("Node a1 answers with its data", "not declared lost");
 
             command.lostNames = Set.of("c1");
+            assertThatThrownBy(() -> command.createChange(admin, view))
+                    .hasMessageContaining("c1 answers and has its data");
+        }
+    }
+
+    @Test
+    void repeatedRecoveryRefusesToSkipASurvivorThatHasNeverRejoined() {
+        View view = new View(
+                SHARD_MAP, Map.of(3, NodeStatus.newBuilder().setMemberId(3).build()));
+        NodeCommand.Recover command = new NodeCommand.Recover();
+        command.lostNames = Set.of("a1", "b1", "c1");
+        command.acceptsDataLoss = true;
+        try (AdminClient client =
+                new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
+            MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
+
             assertThatThrownBy(() -> command.createChange(admin, view))
                     .hasMessageContaining("c1 answers and has its data");
         }

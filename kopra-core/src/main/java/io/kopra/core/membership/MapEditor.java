@@ -187,9 +187,11 @@ final class MapEditor {
 
     /** Returns the Unix time of the shard's last jump, or else of the cluster's creation. A restore changes neither. */
     private long getOffsetSeconds(Shard shard) {
+        // The base offset includes the shard's jumps under earlier releases, which are no times.
         long seconds = shard.getJumpSeconds() > 0
                 ? shard.getJumpSeconds()
-                : TimeUnit.MICROSECONDS.toSeconds(ClientPositions.computeBaseOffset(original, shard));
+                : TimeUnit.MICROSECONDS.toSeconds(ClientPositions.computeBaseOffset(original, shard)
+                        - ClientPositions.computeEarlierJumps(shard));
         return seconds < MIN_VALID_SECONDS ? DEFAULT_START_SECONDS : seconds;
     }
 

@@ -31,9 +31,12 @@ public final class ClientPositions {
     public static long computeBaseOffset(ShardMap shardMap, Shard shard) {
         return shard.getJumpOffset() > 0
                 ? shard.getBaseOffset()
-                : shardMap.getPositionOffset()
-                        + shard.getRecoveryCount() * Positions.MIN_JUMP
-                        + shard.getPositionOffset();
+                : shardMap.getPositionOffset() + computeEarlierJumps(shard);
+    }
+
+    /** Returns what releases before 0.4.0 have added to the offset of {@code shard}, which must have no {@code jump_seconds}. */
+    public static long computeEarlierJumps(Shard shard) {
+        return shard.getRecoveryCount() * Positions.MIN_JUMP + shard.getPositionOffset();
     }
 
     /**

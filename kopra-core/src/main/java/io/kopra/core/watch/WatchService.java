@@ -80,7 +80,8 @@ public final class WatchService {
         }
         // A replica that lags may lack after_position, or the deletion of the rows that it would deliver.
         currentReads.awaitCurrent(replica, voters, call, () -> startWatch(replica, voters, call));
-        if (!call.isDone() && request.getAfterPosition() <= position) {
+        // A full disk may never reach after_position.
+        if (!call.isDone() && (request.getAfterPosition() <= position || runtime.isDiskFull())) {
             limitConfirmationTime(
                     call,
                     request.getAfterPosition() == position

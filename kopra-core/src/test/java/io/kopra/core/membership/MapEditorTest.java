@@ -131,6 +131,19 @@ class MapEditorTest {
     }
 
     @Test
+    void jumpPassesALostJumpThatFollowedARecoveryOfAnEarlierRelease() {
+        ShardMap earlierMap = SHARD_MAP.toBuilder()
+                .setPositionOffset(Positions.chooseInitialOffset(WALL_MILLIS))
+                .setShards(1, SHARD_MAP.getShards(1).toBuilder().setRecoveryCount(1))
+                .build();
+
+        assertThat(LongStream.rangeClosed(1, 30)
+                        .mapToObj(days -> computeOffset(applyJump(earlierMap, WALL_MILLIS + days * DAY_MILLIS, 0))))
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void jumpPassesAnUndoneOffset() {
         long undoneOffset = 50 * Positions.MIN_JUMP;
 

@@ -13,11 +13,14 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
+import io.kopra.api.proto.Change;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -389,6 +392,23 @@ class FullDiskScenarioTest {
             }
         }
         deleteGroup();
+    }
+
+    @Test
+    void watchThatIsAheadOfAFullDiskMovesToAnotherSite() {
+        fillDisks(B);
+        script.getHardware(B).spareBytes = 0;
+        long firstPosition = script.commitWrite(A);
+        long secondPosition = script.commitWrite(A);
+        Request watch = script.createRequest(GROUP_ID)
+                .setWatch(WatchRequest.newBuilder().setAfterPosition(firstPosition))
+                .build();
+        long startNanos = script.getNowNanos();
+
+        Response response = script.execute(B, watch).awaitResponse();
+
+        assertThat(response.getChangesList()).extracting(Change::getPosition).containsExactly(secondPosition);
+        assertThat(script.getNowNanos() - startNanos).isLessThan(3 * LEASE_NANOS / 2);
     }
 
     private void addNode() {

@@ -100,11 +100,13 @@ public final class CurrentReads {
         this.replicator = replicator;
         this.repairer = repairer;
         jumpEntries = new JumpEntries(runtime, submitter, this::mayNeedJumpEntry, this::renewBarriers);
-        replicaLog.addCommitListener((replica, _) -> {
+        Consumer<Replica> enqueueIfNeeded = replica -> {
             if (needsJumpEntry(replica)) {
                 jumpEntries.enqueueRequest(replica.getGroupId());
             }
-        });
+        };
+        replicaLog.addCommitListener((replica, _) -> enqueueIfNeeded.accept(replica));
+        replicaLog.addInstallListener(enqueueIfNeeded);
     }
 
     /** Returns whether the replica's snapshot reads need a majority until the jump's entry commits. */

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,7 @@ public final class ReplicaLog {
     private final BatchWriter batches;
     private final ReplicaCache cache;
     private final List<CommitListener> commitListeners = new ArrayList<>();
+    private final List<Consumer<Replica>> installListeners = new ArrayList<>();
     private final Replica.Effector effector = new LiveEffector();
     private final long[] behindCounts;
 
@@ -64,6 +66,11 @@ public final class ReplicaLog {
 
     public void addCommitListener(CommitListener listener) {
         commitListeners.add(listener);
+    }
+
+    /** {@code listener} learns of each replica that has installed a copy of its rows. It must not change the durable state. */
+    public void addInstallListener(Consumer<Replica> listener) {
+        installListeners.add(listener);
     }
 
     /**
@@ -95,6 +102,9 @@ public final class ReplicaLog {
         batches.countEntries(replica, Replica.countEntries(built));
         RecordCodec.writeRecord(batches.startRecord(), built);
         finishRecord(replica, previousKinds);
+        if (built.hasInstalledState()) {
+            installListeners.forEach(listener -> listener.accept(replica));
+        }
     }
 
     /** Like {@link #logRecord} for each record of {@code chunk}. The WAL gets the compressed frame. */

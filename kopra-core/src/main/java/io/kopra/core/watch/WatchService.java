@@ -78,6 +78,10 @@ public final class WatchService {
             startWatch(replica, voters, call);
             return;
         }
+        if (request.getAfterPosition() > position && repairer.lacksSpaceToCatchUp(replica)) {
+            call.sendResponse(CATCHING_UP);
+            return;
+        }
         // A replica that lags may lack after_position, or the deletion of the rows that it would deliver.
         currentReads.awaitCurrent(replica, voters, call, () -> startWatch(replica, voters, call));
         // A full disk may never reach after_position.

@@ -409,6 +409,11 @@ class FullDiskScenarioTest {
 
         assertThat(response.getChangesList()).extracting(Change::getPosition).containsExactly(secondPosition);
         assertThat(script.getNowNanos() - startNanos).isLessThan(3 * LEASE_NANOS / 2);
+
+        // A client that has lost its connection polls for only one lease.
+        long repeatNanos = script.getNowNanos();
+        assertThat(script.execute(B, watch).awaitResponse().getChangesCount()).isEqualTo(1);
+        assertThat(script.getNowNanos() - repeatNanos).isLessThan(LEASE_NANOS / 2);
     }
 
     private void addNode() {

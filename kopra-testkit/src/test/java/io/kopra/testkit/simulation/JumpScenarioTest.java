@@ -21,6 +21,8 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.check.OffsetChecker;
 import io.kopra.testkit.simulation.cluster.MachineData;
@@ -446,6 +448,50 @@ class JumpScenarioTest {
                 .toList();
 
         assertThat(script.awaitSuccesses(snapshots)).map(Ledger::decodeCount).containsOnly(1L);
+    }
+
+    @Test
+    void isolatedSiteServesASnapshotOfRowsThatItCopiedAfterAJump() {
+        Runnable restart = script.getMachine(C).killProcess();
+        for (int index = 0; index < 12; index++) {
+            script.commitWrites(A, List.of(GROUP_ID), 100);
+        }
+        script.runFor(20 * LEASE_NANOS);
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+                .isNull();
+        restart.run();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(script.getCounter(C, "installed_snapshots")).isPositive();
+
+        assertThat(readSnapshotInIsolation(C).getError().getMessage()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "dropped_jump_request_blocks_snapshots", failure = "the error of the snapshot read")
+    void isolatedSiteServesASnapshotAfterARestartHasDroppedItsJumpRequest() {
+        Runnable restart = script.getMachine(C).killProcess();
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+                .isNull();
+        Runnable heal =
+                script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.FORWARDED_CALL));
+        restart.run();
+        script.runFor(5 * LEASE_NANOS);
+        Runnable secondRestart = script.getMachine(C).killProcess();
+        heal.run();
+        secondRestart.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(readSnapshotInIsolation(C).getError().getMessage())
+                .as("the error of the snapshot read")
+                .isEmpty();
+    }
+
+    private Response readSnapshotInIsolation(int site) {
+        script.isolateSites(site);
+        script.runFor(2 * LEASE_NANOS);
+        return script.submit(site, createSnapshotRead()).awaitResponse();
     }
 
     private Request createSnapshotRead() {

@@ -13,6 +13,8 @@
 | Rank `OVERLOADED` higher | A poll can also time out while the answer is in transit, or while it waits for a slot |
 | Report the error only after a complete round | A connection attempt to a site that drops packets can outlast every poll, so the watch would never end |
 
-**Cost.** None.
+**A regression of the first version,** found by a second model: a `pollChanges` of 500 ms cannot ask five sites, so a loop of such polls never learned that it must read the group again. A poll of at most one second now keeps the earlier rule.
 
-**Test.** `WatchTest.doesNotReportTooOldWhileAnotherSiteIsOverloaded`.
+**Cost.** Such a short poll can still get the error needlessly. Its caller then reads the group again, and misses no state.
+
+**Tests.** `WatchTest.doesNotReportTooOldWhileAnotherSiteIsOverloaded` and `pollThatIsTooShortToAskEverySiteStillReportsTooOld`.

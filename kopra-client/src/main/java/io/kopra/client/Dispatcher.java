@@ -339,7 +339,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     private void finishOperation(Operation operation) {
         changeInFlightTotals(operation, -1);
-        if (operation.getRequest().hasWatch()
+        if (operation.isLongPoll
                 && !operation.hasNoUsableEndpoint
                 && operation.retryState.getResponse().getError().getCode() == ErrorCode.POSITION_TOO_OLD) {
             // That error ends a watch for good, and a site that has not answered may retain the changes.

@@ -2,6 +2,7 @@ package io.kopra.client;
 
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.Request;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One request from submission to completion. After submission, only the event loop uses it. */
 final class Operation {
+    /** Enough to ask five distant sites in turn, and below the timeout of a {@link Watch}'s polls. */
+    private static final long MIN_ROUND_NANOS = Duration.ofSeconds(1).toNanos();
+
     final RetryState retryState;
     final Deadline deadline;
     final int byteCount;
+
+    /** The request is a watch whose timeout lets it ask every site. */
+    final boolean isLongPoll;
+
     final CompletableFuture<RetryState> completion = new CompletableFuture<>();
 
     /** The nodes that failed this request since its last backoff. */
@@ -49,6 +57,7 @@ final class Operation {
         this.retryState = new RetryState(request, idGenerator);
         this.deadline = deadline;
         this.byteCount = request.getSerializedSize();
+        this.isLongPoll = request.hasWatch() && deadline.getRemainingNanos(System.nanoTime()) > MIN_ROUND_NANOS;
     }
 
     Request getRequest() {

@@ -2,6 +2,7 @@ package io.kopra.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ErrorCode;
@@ -65,8 +66,19 @@ class WatchTest extends FakeClusterFixture {
         setHandlers(request -> createError(ErrorCode.OVERLOADED));
         home.handler = request -> createError(ErrorCode.POSITION_TOO_OLD);
 
-        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, Duration.ofMillis(500)))
+        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, Duration.ofSeconds(4)))
                 .hasMessageContaining("UNAVAILABLE");
+    }
+
+    @Test
+    void pollThatIsTooShortToAskEverySiteStillReportsTooOld() {
+        setHandlers(request -> createError(ErrorCode.OVERLOADED));
+        home.handler = request -> createError(ErrorCode.POSITION_TOO_OLD);
+
+        // The first polls may end before the connection is open.
+        waitUntil(() -> catchThrowable(() -> client.pollChanges(GROUP, 5, Duration.ofMillis(300)))
+                .getMessage()
+                .contains("POSITION_TOO_OLD"));
     }
 
     @Test

@@ -70,9 +70,10 @@ final class Inspector {
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);
         if (topology.getPendingJumps().isJumpRequired()) {
-            status.setWaitingReason("It waits for a position jump, which needs a majority of the system shard. After"
-                    + " `kopra node force-start`, each of its shards also needs a running majority without the skipped peers."
-                    + " If another forced node needs one of them, start that peer or name it in `kopra node recover`");
+            status.setWaitingReason(
+                    "It waits for a position jump, which needs a majority of the system shard. After"
+                            + " `kopra node force-start`, each of its shards also needs a running majority without the skipped peers."
+                            + " If another forced node needs one of them, start that peer. Naming it in `kopra node recover` can lose commits");
         }
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
             VoterSet voters = topology.findVoters(shard);

@@ -453,14 +453,17 @@ class JumpScenarioTest {
     @Test
     void isolatedSiteServesASnapshotOfRowsThatItCopiedAfterAJump() {
         Runnable restart = script.getMachine(C).killProcess();
+        script.commitWrites(A, List.of(GROUP_ID), 10);
+        script.runFor(Timing.DEFAULT.promotionDelay().toNanos() + LEASE_NANOS);
         for (int index = 0; index < 12; index++) {
             script.commitWrites(A, List.of(GROUP_ID), 100);
         }
-        script.runFor(20 * LEASE_NANOS);
+        script.runFor(2 * LEASE_NANOS);
         assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
                 .isNull();
         restart.run();
-        script.runFor(10 * LEASE_NANOS);
+        script.runUntil(() -> isRunning(C));
+        script.runFor(20 * LEASE_NANOS);
         assertThat(script.getCounter(C, "installed_snapshots")).isPositive();
 
         assertThat(readSnapshotInIsolation(C).getError().getMessage()).isEmpty();

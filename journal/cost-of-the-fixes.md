@@ -22,3 +22,14 @@ The same commands and method, with dad2ba9, on another such machine. Every run v
 | `mail-write` | 3,489; 3,722; 3,536 | 3,470; 3,427; 3,333 | 3% lower |
 
 So the 6% above did not repeat. These runs have no position jump, and do not show what [its entries](jump_read_precedes_tail_commit.md#cost) cost.
+
+## 0.5.0
+
+The same commands and method, with 8bee88b1, on a machine whose host was contended. Every run verified. The first `mail` run of 0.2.0 refused 1,779 requests as `OVERLOADED`, and no other run failed any.
+
+| `kopra bench` | 0.2.0 | 8bee88b1 | Medians |
+|---|---|---|---|
+| `mail` | 8,169; 8,378; 8,307 | 8,180; 7,761; 7,755 | 7% lower |
+| `mail-write` | 2,457; 2,616; 2,608 | 2,395; 2,424; 2,528 | 7% lower |
+
+The ranges overlap only through 0.2.0's first, most contended run. The difference was not traced to a fix. Latency followed the host: 6 to 99% of `mail`'s writes were in budget with 0.2.0, and 87 to 99% with 8bee88b1.

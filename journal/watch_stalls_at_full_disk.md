@@ -10,9 +10,10 @@
 
 **That was not enough,** as a second model showed. A client that has had a failure polls for only 2 s, which is one lease, so it never got past that site. And since [another fix](watch_too_old_while_other_site_is_busy.md),
 a watch that should end with `POSITION_TOO_OLD` waited for that site's answer for good. So a replica that has recently refused entries for lack of space refuses such a poll at once.
+A third model found the same stall for a watch at exactly the replica's position (`recovery_polls_stall_at_full_disk`), so the refusal now covers every poll that needs a current replica.
 
 **Rejected.** Forwarding the watch. It would save the lease, but the route of a watch ignores disk space at every hop, and a witness could send it back.
 
 **Cost.** At such a site a poll may lose one lease. A gRPC client there, or at a witness that forwards to it, gets `UNAVAILABLE` and must ask another site itself.
 
-**Test.** `FullDiskScenarioTest.watchThatIsAheadOfAFullDiskMovesToAnotherSite`.
+**Test.** `FullDiskScenarioTest.watchAtAFullDiskMovesToAnotherSite`.

@@ -52,7 +52,7 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                     .setIsLast(index == chunkCount - 1);
             CommitOutcome.Committed outcome = client.executeCommit(
                     entry.getGroupId(), CommitRequest.newBuilder().setRestoreChunk(request));
-            index = getNextChunkIndex(index, outcome);
+            index = getNextChunkIndex(index, chunkCount, outcome);
             position = outcome.position();
         }
         return BackupTaskResult.newBuilder()
@@ -61,9 +61,15 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                 .build();
     }
 
-    /** If a deletion has erased the result, returns {@code chunkIndex}: the group answers a repeat from its current state. */
-    static long getNextChunkIndex(long chunkIndex, CommitOutcome.Committed outcome) {
-        return outcome.isResultErased() ? chunkIndex : Counters.decodeCounter(outcome.result());
+    /**
+     * If a deletion has erased the result, returns {@code chunkIndex}: the group answers a repeat from its current state. The last
+     * chunk needs no repeat, since its commit completes the restore.
+     */
+    static long getNextChunkIndex(long chunkIndex, int chunkCount, CommitOutcome.Committed outcome) {
+        if (!outcome.isResultErased()) {
+            return Counters.decodeCounter(outcome.result());
+        }
+        return chunkIndex == chunkCount - 1 ? chunkCount : chunkIndex;
     }
 
     /** Returns {@code template} with the contents of {@code chunk}, less the messages that {@code receiverMarks} cover. */

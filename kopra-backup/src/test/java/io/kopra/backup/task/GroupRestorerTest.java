@@ -62,8 +62,11 @@ class GroupRestorerTest {
         TransactionId id = TransactionId.fromName("chunk");
         Committed erased = new Committed(id, 1, ByteString.EMPTY, /* isResultErased= */ true);
 
-        assertThat(GroupRestorer.getNextChunkIndex(3, erased)).isEqualTo(3);
-        assertThat(GroupRestorer.getNextChunkIndex(3, new Committed(id, 1, Counters.encodeCounter(5))))
+        assertThat(GroupRestorer.getNextChunkIndex(3, 9, erased)).isEqualTo(3);
+        assertThat(GroupRestorer.getNextChunkIndex(8, 9, erased))
+                .as("after the last chunk")
+                .isEqualTo(9);
+        assertThat(GroupRestorer.getNextChunkIndex(3, 9, new Committed(id, 1, Counters.encodeCounter(5))))
                 .isEqualTo(5);
     }
 }

@@ -286,7 +286,7 @@ public final class ChangeLog {
             if (accept.recipients.isLocalReader(peer.getSite(), substitutedSites)
                     && !isProposer
                     && isMissedBy(peer, accept)) {
-                changes.putIfAbsent(accept.groupId, accept.toListedChange());
+                changes.merge(accept.groupId, accept.toListedChange(), RecentAccept::selectHigherChange);
             }
         }
         return changes.values();

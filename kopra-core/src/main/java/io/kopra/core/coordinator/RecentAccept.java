@@ -54,4 +54,9 @@ final class RecentAccept {
                 .setMark(Ballots.createMark(ballot, position))
                 .build();
     }
+
+    /** The votes of one WAL batch are not listed in log order: a batch of proposals votes at the turn of its first member. */
+    static ListedChange selectHigherChange(ListedChange left, ListedChange right) {
+        return Ballots.selectHigherMark(left.getMark(), right.getMark()).equals(left.getMark()) ? left : right;
+    }
 }

@@ -55,9 +55,11 @@ final class StoredLists {
         this.recoveredSequence = recoveredSequence;
     }
 
-    /** Adds {@code change} to the member's next list, where it replaces an earlier change of its group. */
+    /** Adds {@code change} to the member's next list, where it replaces a lower change of its group. */
     void addChange(int memberId, ListedChange change) {
-        unsavedChanges.computeIfAbsent(memberId, _ -> new LinkedHashMap<>()).put(change.getGroupId(), change);
+        unsavedChanges
+                .computeIfAbsent(memberId, _ -> new LinkedHashMap<>())
+                .merge(change.getGroupId(), change, RecentAccept::selectHigherChange);
     }
 
     /** Saves the added changes under {@code sequence}. They can be read once the open batch is in the store. */

@@ -121,7 +121,7 @@ final class RestoredTransactions {
                     "stored_state has an invalid transaction_floor_millis=" + Long.toUnsignedString(floorMillis));
         }
         if (!authority.getIsPrivileged()
-                && floorMillis > Math.max(context.wallMillis(), context.state().getTransactionFloorMillis())) {
+                && floorMillis > Math.max(context.wallMillis(), computeBackupFloor(context.state()))) {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST,
                     ("The backup has transaction_floor_millis=%d, after the leader's wall clock of %d ms."

@@ -78,7 +78,7 @@ public final class WatchService {
             startWatch(replica, voters, call);
             return;
         }
-        if (request.getAfterPosition() > position && repairer.lacksSpaceToCatchUp(replica)) {
+        if (repairer.lacksSpaceToCatchUp(replica)) {
             call.sendResponse(CATCHING_UP);
             return;
         }

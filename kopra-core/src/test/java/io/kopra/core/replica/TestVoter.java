@@ -10,12 +10,14 @@ import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.HeapDiskProof;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Storage;
+import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.TermTable;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -38,6 +40,7 @@ public final class TestVoter {
                     .toList(),
             1);
 
+    public final List<StorageBatch> submittedBatches = new ArrayList<>();
     private final Queue<Runnable> storageCallbacks = new ArrayDeque<>();
     public final NodeRuntime runtime = new NodeRuntime(
             new NodeSettings(
@@ -49,10 +52,10 @@ public final class TestVoter {
             new Environment(
                     Reflection.newProxy(Clock.class, (_, _, _) -> 1L),
                     new SplittableRandom(1),
-                    Reflection.newProxy(
-                            Storage.class,
-                            (_, _, arguments) ->
-                                    storageCallbacks.addAll(List.of((Runnable) arguments[1], (Runnable) arguments[2]))),
+                    Reflection.newProxy(Storage.class, (_, _, arguments) -> {
+                        submittedBatches.add((StorageBatch) arguments[0]);
+                        return storageCallbacks.addAll(List.of((Runnable) arguments[1], (Runnable) arguments[2]));
+                    }),
                     new HeapDiskProof(),
                     createUnusable(Network.class),
                     createUnusable(Workers.class),

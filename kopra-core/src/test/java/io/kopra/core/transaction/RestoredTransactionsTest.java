@@ -265,6 +265,20 @@ class RestoredTransactionsTest {
     }
 
     @Test
+    void clientRestoresItsOwnBackupWhileTheClockIsBehindARestoreWithoutIds() {
+        long correctMillis = group.wallMillis;
+        group.wallMillis += 3_600_000;
+        restoreLater(group, group.createBackup().setIsLast(true).clearStoredState());
+        group.wallMillis = correctMillis;
+
+        Response response = group.submitCall(createCall(createCommit()
+                .setTransactionId(TransactionId.fromName("second restore").bytes())
+                .setRestoreChunk(group.createBackup())));
+
+        assertThat(response.getError().getMessage()).isEmpty();
+    }
+
+    @Test
     void suggestsAnIdTimeThatExecutesAfterABackupWithoutIds() {
         restoreLater(group, group.createBackup().setIsLast(true).clearStoredState());
 

@@ -394,11 +394,13 @@ class FullDiskScenarioTest {
         deleteGroup();
     }
 
-    @Test
-    void watchThatIsAheadOfAFullDiskMovesToAnotherSite() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void watchAtAFullDiskMovesToAnotherSite(boolean isAhead) {
+        long initialPosition = script.commitWrite(A);
         fillDisks(B);
         script.getHardware(B).spareBytes = 0;
-        long firstPosition = script.commitWrite(A);
+        long firstPosition = isAhead ? script.commitWrite(A) : initialPosition;
         long secondPosition = script.commitWrite(A);
         Request watch = script.createRequest(GROUP_ID)
                 .setWatch(WatchRequest.newBuilder().setAfterPosition(firstPosition))

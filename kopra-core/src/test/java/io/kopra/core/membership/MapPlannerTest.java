@@ -84,6 +84,44 @@ class MapPlannerTest {
         assertAbandonedMembersAreRebuilt();
     }
 
+    @Test
+    @KnownBug(name = "stopped_substitute_keeps_joins", failure = "the abandoned members after all nodes returned")
+    void replacementTakesTheJoinsOfAStoppedSubstitute() {
+        assertReplacedSubstituteEndsAStoredCycle(0);
+    }
+
+    @Test
+    @KnownBug(name = "stopped_substitute_keeps_joins", failure = "the abandoned members after all nodes returned")
+    void replacementTakesTheCopiedShardsOfAStoppedSubstitute() {
+        assertReplacedSubstituteEndsAStoredCycle(2);
+    }
+
+    private void assertReplacedSubstituteEndsAStoredCycle(int finishedJoinCount) {
+        int site = 1;
+        storeCycleOfAbandonedMembers();
+        addNode("stopped", site);
+        planOnce(Map.of(getMember("stopped").getMemberId(), 1L));
+        planOnce(Map.of());
+        int stoppedId = getMember("stopped").getMemberId();
+        MapEditor editor = new MapEditor(shardMap);
+        List<Integer> joinedIndexes = IntStream.range(0, shardMap.getShardsCount())
+                .filter(index ->
+                        ShardRecords.streamJoinerIds(shardMap.getShards(index)).anyMatch(id -> id == stoppedId))
+                .boxed()
+                .toList();
+        assertThat(joinedIndexes).hasSizeGreaterThan(finishedJoinCount);
+        joinedIndexes.subList(0, finishedJoinCount).forEach(index -> editor.finishJoin(index, site));
+        shardMap = editor.buildMap();
+        downIds.add(stoppedId);
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder().setNodeName("stopped").setNewNodeName("new").setNewAddress("new:1");
+
+        applyChange(change);
+
+        assertAbandonedMembersAreRebuilt();
+        assertThat(shardMap.getMembersList()).extracting(Member::getNodeName).doesNotContain("stopped");
+    }
+
     /** Release 0.4.0 could abandon b0 in the shards of one forced member, and c0 in those of another. */
     private void storeCycleOfAbandonedMembers() {
         List<Member> forcedMembers = createMapWithTwoForcedMembers();

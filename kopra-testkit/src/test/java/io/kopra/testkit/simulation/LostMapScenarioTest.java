@@ -14,6 +14,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
@@ -45,7 +46,7 @@ class LostMapScenarioTest {
         otherGroupIds = ScriptedCluster.listGroupIds(16).stream()
                 .filter(groupId -> !systemMachines.contains(script.cluster.findVoter(groupId, A)))
                 .toList();
-        backUpSystemMachines();
+        backUpMachines(systemMachines);
     }
 
     @ParameterizedTest
@@ -57,7 +58,7 @@ class LostMapScenarioTest {
         List<Runnable> restarts = listOtherMachines().stream()
                 .map(machine -> rebootsOtherNodes ? machine.cutPower() : machine.killProcess())
                 .toList();
-        restoreSystemMachines();
+        restoreMachines(systemMachines);
         assertThat(getLatestMap().getVersion()).isGreaterThan(lostMap.getVersion());
 
         restarts.forEach(Runnable::run);
@@ -71,7 +72,7 @@ class LostMapScenarioTest {
     @Test
     void refusesAChangeOfMembersUntilEachShardHasAnAnsweringMajority() {
         List<Runnable> restarts = killMachines(listOtherMachines());
-        restoreSystemMachines();
+        restoreMachines(systemMachines);
         MembershipChange.Builder change = MembershipChange.newBuilder()
                 .setAdd(script.cluster.addMachine(A).createMember());
         int executorIndex = script.cluster.getMachines().indexOf(systemMachines.getFirst());
@@ -103,24 +104,62 @@ class LostMapScenarioTest {
         restartOtherMachine.run();
         script.runFor(5 * LEASE_NANOS);
         if (isBackupAfterReboot) {
-            backUpSystemMachines();
+            backUpMachines(systemMachines);
         }
 
         assertAddedNodeSurvivesLostForcedMap();
+    }
+
+    /** All members of the restored map answer, and only a node that it has never contained keeps the forced map. */
+    @Test
+    @KnownBug(name = "later_added_node_restores_lost_forced_map", failure = "the voters after the added node restarted")
+    void nodeAddedByALostBranchDoesNotRestoreItsForcedMap() {
+        List<Machine> originalMachines = List.copyOf(script.cluster.getMachines());
+        backUpMachines(originalMachines);
+        List<List<Integer>> expectedVoterIds = listVoterIds(getLatestMap());
+        int executorIndex = originalMachines.indexOf(systemMachines.get(C));
+        Machine addedMachine = script.cluster.addMachine(A);
+        addedMachine.getData().allowLossReport();
+        assertThat(script.changeMembership(
+                        executorIndex, MembershipChange.newBuilder().setAdd(addedMachine.createMember())))
+                .isNull();
+        script.awaitSettledMembers();
+        Runnable restartSkippedMachine = systemMachines.get(B).killProcess();
+        forceStartAfterReboot(systemMachines.get(C));
+        Runnable restartAddedMachine = addedMachine.killProcess();
+        restoreMachines(originalMachines);
+        restartSkippedMachine.run();
+        script.runFor(10 * LEASE_NANOS);
+        List<String> groupIds = ScriptedCluster.listGroupIds(16);
+        script.commitWrites(B, groupIds, 1);
+
+        restartAddedMachine.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(listVoterIds(getLatestMap()))
+                .as("the voters after the added node restarted")
+                .isEqualTo(expectedVoterIds);
+        assertThat(groupIds).allMatch(groupId -> script.readCount(groupId, B) == 1);
+    }
+
+    private void forceStartAfterReboot(Machine machine) {
+        machine.cutPower().run();
+        script.runFor(5 * LEASE_NANOS);
+        script.changeMembership(
+                script.cluster.getMachines().indexOf(machine),
+                MembershipChange.newBuilder().setForceStart(true));
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(getLatestMap().getVersion()).isGreaterThan(SimulatedClock.START_WALL_MILLIS + 1_000_000);
     }
 
     private void assertAddedNodeSurvivesLostForcedMap() {
         List<Machine> otherMachines = listOtherMachines();
         List<Runnable> majorityRestarts = killMachines(otherMachines.subList(0, 2));
         Runnable restartSkippedMachine = systemMachines.get(A).killProcess();
-        systemMachines.get(C).cutPower().run();
-        script.runFor(5 * LEASE_NANOS);
+        forceStartAfterReboot(systemMachines.get(C));
         int executorIndex = script.cluster.getMachines().indexOf(systemMachines.get(C));
-        script.changeMembership(executorIndex, MembershipChange.newBuilder().setForceStart(true));
-        script.runFor(5 * LEASE_NANOS);
-        assertThat(getLatestMap().getVersion()).isGreaterThan(SimulatedClock.START_WALL_MILLIS + 1_000_000);
         Runnable restartMinority = otherMachines.getLast().killProcess();
-        restoreSystemMachines();
+        restoreMachines(systemMachines);
         restartSkippedMachine.run();
         majorityRestarts.forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
@@ -154,15 +193,15 @@ class LostMapScenarioTest {
         script.awaitSettledMembers();
     }
 
-    private void backUpSystemMachines() {
-        List<Runnable> restarts = killMachines(systemMachines);
-        systemMachines.forEach(machine -> backups.put(machine, machine.getData().createBackup()));
+    private void backUpMachines(List<Machine> machines) {
+        List<Runnable> restarts = killMachines(machines);
+        machines.forEach(machine -> backups.put(machine, machine.getData().createBackup()));
         restarts.forEach(Runnable::run);
         script.runFor(2 * LEASE_NANOS);
     }
 
-    private void restoreSystemMachines() {
-        systemMachines.stream()
+    private void restoreMachines(List<Machine> machines) {
+        machines.stream()
                 .map(machine -> machine.getData().restoreBackup(Objects.requireNonNull(backups.get(machine)), false))
                 .toList()
                 .forEach(Runnable::run);

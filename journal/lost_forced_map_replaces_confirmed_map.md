@@ -19,6 +19,6 @@ only the time, so for those 17 minutes it ranked below the lost branch.
 
 **Cost.** A later forced map, at a node that never had this one, outranks it only by the time between the two.
 
-**Not covered.** A map that was forced while the version was still ahead added the margin again. That was [fixed later](lost_forced_map_outranks_after_margin.md).
+**Not covered.** A map that was forced while the version was still ahead added the margin again. That was [fixed later](lost_forced_map_outranks_after_margin.md), as was [a lost map at a node that is no member](later_added_node_restores_lost_forced_map.md).
 
 **Test.** `LostMapScenarioTest.lostForcedMapOfAMinorityDoesNotUndoAConfirmedChange`.

@@ -12,7 +12,7 @@ The branch that grew longer replaced the other. If that was the restored one, a 
 | Rule | Reason |
 |---|---|
 | A jump of the system shard is **provisional**, and records the last confirmed version | That jump marks exactly the starts after which maps may be lost |
-| Its version is the time in milliseconds | No version has two maps, and it is above the lost branch |
+| Its version is the time in milliseconds, [plus a margin](later_added_node_restores_lost_forced_map.md) | No version has two maps, and it is above the lost branch |
 | While the map is provisional, only jumps and epochs change it | Their members ask again if they are undone, so the branch can be discarded |
 | A node with a later confirmed map does not adopt a provisional one. It keeps its own, under a version above both and with new epochs, and that spreads like any map (`ProvisionalMaps.selectMap`) | The intact nodes rely on the lost branch |
 | The controller confirms the map once no shard has a silent majority | A move or a restore needs a majority of the shard to have its map. So a map that only the silent members have has moved no data |

@@ -1,4 +1,4 @@
-# A stopped substitute for an abandoned member kept its shards (open)
+# A stopped substitute for an abandoned member kept its shards
 
 **Found by** an independent model testing membership, as a regression of [the fix for stored cycles](stored_abandoned_cycle_never_rebuilt.md).
 
@@ -6,4 +6,10 @@
 
 **Cause.** The planner skipped the range of an abandoned owner, except for that owner's vacant joins. No rule moved the shards that the substitute had taken in that range.
 
-**Tests.** `MapPlannerTest.replacementTakesTheJoinsOfAStoppedSubstitute` and `replacementTakesTheCopiedShardsOfAStoppedSubstitute` are expected to fail.
+**Fix.** In an abandoned owner's range, a shard whose member is down, has a full disk or owns no range moves to another owner of the site, under the conditions of any other move (`MapPlanner.chooseSubstituteId`).
+The report proposed that only for joins. A shard that the stopped node had finished copying would then have stayed with it.
+
+**Cost.** Such a shard moves once more after the abandoned member is rebuilt. The rule also applies without a cycle.
+
+**Tests.** `MapPlannerTest.replacementTakesTheJoinsOfAStoppedSubstitute` and `replacementTakesTheCopiedShardsOfAStoppedSubstitute` failed before the fix.
+On real processes, the replacement was incomplete after 90 s before the fix. After it, the stopped node was removed and neither member stayed abandoned.

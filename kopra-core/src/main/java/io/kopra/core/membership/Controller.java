@@ -122,7 +122,11 @@ final class Controller {
         if (jumped.getVersion() > shardMap.getVersion()) {
             boolean mayHaveLostMaps = ShardRecords.getSystemShard(jumped).getRecoveryCount()
                     > ShardRecords.getSystemShard(shardMap).getRecoveryCount();
-            return mayHaveLostMaps ? ProvisionalMaps.markProvisional(shardMap, jumped, getWallMillis()) : jumped;
+            // A node that only a lost branch has added may keep a forced map, whose version has the same margin.
+            return mayHaveLostMaps
+                    ? ProvisionalMaps.markProvisional(
+                            shardMap, jumped, getWallMillis() + OperatorChanges.FORCED_VERSION_STEP)
+                    : jumped;
         }
         Observations observations = monitor.collectObservations();
         ShardMap planned = MapPlanner.planMap(shardMap, observations);

@@ -274,12 +274,14 @@ final class MapPlanner {
             if (owner.getIsAbandoned()) {
                 // A copy would continue from the abandoned history on its disk.
                 reassignJoinsIfInCycle(owner, owners);
-                continue;
             }
-            int ownerId = owner.getMemberId();
             for (int index = owner.getFirstShard(); index < owner.getFirstShard() + owner.getShardCount(); index++) {
                 Shard shard = editor.getShard(index);
                 int memberId = shard.getMemberIds(site);
+                int ownerId = owner.getIsAbandoned() ? chooseSubstituteId(memberId, owners) : owner.getMemberId();
+                if (ownerId == ShardRecords.NO_MEMBER) {
+                    continue;
+                }
                 if (SiteSets.contains(shard.getJoiningSites(), site)) {
                     redirectJoin(index, site, ownerId);
                 } else if (memberId != ownerId
@@ -303,9 +305,7 @@ final class MapPlanner {
      */
     private void reassignJoinsIfInCycle(Member abandoned, List<Member> owners) {
         Set<Integer> abandonedIds = Set.of(abandoned.getMemberId());
-        Optional<Member> substitute = owners.stream()
-                .filter(owner -> !owner.getIsAbandoned() && observations.canJoin(owner.getMemberId()))
-                .findFirst();
+        Optional<Member> substitute = findSubstitute(owners);
         if (substitute.isPresent() && !canRebuildInTurn(shardMap, abandonedIds)) {
             IntStream.range(0, shardMap.getShardsCount())
                     .filter(index -> countVacantJoins(editor.getShard(index), abandonedIds) > 0)
@@ -314,13 +314,36 @@ final class MapPlanner {
         }
     }
 
+    /**
+     * Returns the member that takes a shard in an abandoned owner's range from {@code memberId}, or {@code NO_MEMBER}. The shard
+     * stays with an owner that is abandoned itself, or that answers and has disk space.
+     */
+    private int chooseSubstituteId(int memberId, List<Member> owners) {
+        boolean keepsShard = owners.stream()
+                .anyMatch(owner ->
+                        owner.getMemberId() == memberId && (owner.getIsAbandoned() || !isDownOrFull(memberId)));
+        return keepsShard
+                ? ShardRecords.NO_MEMBER
+                : findSubstitute(owners).map(Member::getMemberId).orElse(ShardRecords.NO_MEMBER);
+    }
+
+    private Optional<Member> findSubstitute(List<Member> owners) {
+        return owners.stream()
+                .filter(owner -> !owner.getIsAbandoned() && observations.canJoin(owner.getMemberId()))
+                .findFirst();
+    }
+
+    private boolean isDownOrFull(int memberId) {
+        return observations.downIds().contains(memberId)
+                || (observations.isLive(memberId) && !observations.canJoin(memberId));
+    }
+
     /** Replaces a joining member that is down, or has a full disk or no range here, by the owner or the former voter. */
     private void redirectJoin(int index, int site, int ownerId) {
         Shard shard = editor.getShard(index);
         int memberId = shard.getMemberIds(site);
         int formerId = ShardRecords.getSourceId(shard, site);
-        boolean isStuck = observations.downIds().contains(memberId)
-                || (observations.isLive(memberId) && !observations.canJoin(memberId));
+        boolean isStuck = isDownOrFull(memberId);
         if (memberId != ownerId && observations.canJoin(ownerId) && (memberId != formerId || isStuck)) {
             editor.startJoin(index, site, ownerId);
         } else if (isStuck && observations.canJoin(formerId)) {

@@ -85,13 +85,11 @@ class MapPlannerTest {
     }
 
     @Test
-    @KnownBug(name = "stopped_substitute_keeps_joins", failure = "the abandoned members after all nodes returned")
     void replacementTakesTheJoinsOfAStoppedSubstitute() {
         assertReplacedSubstituteEndsAStoredCycle(0);
     }
 
     @Test
-    @KnownBug(name = "stopped_substitute_keeps_joins", failure = "the abandoned members after all nodes returned")
     void replacementTakesTheCopiedShardsOfAStoppedSubstitute() {
         assertReplacedSubstituteEndsAStoredCycle(2);
     }

@@ -14,7 +14,6 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
@@ -112,7 +111,6 @@ class LostMapScenarioTest {
 
     /** All members of the restored map answer, and only a node that it has never contained keeps the forced map. */
     @Test
-    @KnownBug(name = "later_added_node_restores_lost_forced_map", failure = "the voters after the added node restarted")
     void nodeAddedByALostBranchDoesNotRestoreItsForcedMap() {
         List<Machine> originalMachines = List.copyOf(script.cluster.getMachines());
         backUpMachines(originalMachines);

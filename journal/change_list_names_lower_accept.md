@@ -1,10 +1,10 @@
 # change_list_names_lower_accept
 
-A possible stale read. The faulty lines date from the first implementation of the change lists.
+A stale current read, also in release 0.4.0. The faulty lines date from the first implementation of the change lists.
 
 ## How it showed
 
-The simulator's `change list` check failed in 2 of the first 15,000 seeds of the final check: seed 4003223 on ac7bfb35, and 5000548 on 8bee88b1. Runs of a few hundred seeds had missed it.
+The simulator's `change list` check failed in 2 of the first 15,000 seeds of the final check: seed 4003223 on ac7bfb35, and 5000548 on 8bee88b1. A third followed, 5012138. Runs of a few hundred seeds had missed it.
 A voter sent a reader a cursor beyond an accept that the reader lacked, and named only the position before it.
 
 ## Cause
@@ -33,3 +33,6 @@ The recent list and the stored lists keep the highest mark of a group.
 ## Tests
 
 `ChangeLogTest.listsTheHighestAcceptOfAGroupInEitherOrderOfVotes` and `storesTheHighestAcceptOfAGroupInEitherOrderOfVotes`.
+
+An independent model then arranged the order on real processes, with a proxy that only delays frames and a follower that must load two evicted groups. The read was stale in 4 of 6 attempts, for up to 213 ms, before the fix and on 0.4.0, and in 0 of 18 with it.
+It did not reach the stored lists' half on real processes.

@@ -143,11 +143,14 @@ class LostMapScenarioTest {
     private void forceStartAfterReboot(Machine machine) {
         machine.cutPower().run();
         script.runFor(5 * LEASE_NANOS);
+        long previousVersion = getLatestMap().getVersion();
         script.changeMembership(
                 script.cluster.getMachines().indexOf(machine),
                 MembershipChange.newBuilder().setForceStart(true));
         script.runFor(5 * LEASE_NANOS);
-        assertThat(getLatestMap().getVersion()).isGreaterThan(SimulatedClock.START_WALL_MILLIS + 1_000_000);
+        assertThat(getLatestMap().getVersion())
+                .isGreaterThan(previousVersion)
+                .isGreaterThan(SimulatedClock.START_WALL_MILLIS + 1_000_000);
     }
 
     private void assertAddedNodeSurvivesLostForcedMap() {

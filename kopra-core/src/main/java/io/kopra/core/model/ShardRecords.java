@@ -213,4 +213,8 @@ public final class ShardRecords {
                 .boxed()
                 .toList();
     }
+
+    public static boolean isSystemGroup(String groupId) {
+        return groupId.equals(SYSTEM_GROUP_ID);
+    }
 }

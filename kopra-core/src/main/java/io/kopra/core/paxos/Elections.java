@@ -189,7 +189,7 @@ public final class Elections {
 
     /** A candidate with a large tail is already counted. Another drops the promise, and repeats its Prepare. */
     private boolean canAdoptTail(Replica replica, Promise promise) {
-        return !replicas.getTails().isFull(true)
+        return !replicas.getTails().isFull(replica, true)
                 || HeapTails.hasLargeTail(replica)
                 || Accepts.countBytes(promise.getTailList()) < HeapTails.LARGE_TAIL_BYTES;
     }

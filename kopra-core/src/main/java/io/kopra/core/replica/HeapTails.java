@@ -1,5 +1,6 @@
 package io.kopra.core.replica;
 
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,15 +33,19 @@ public final class HeapTails {
 
     /**
      * Returns whether no write may be proposed. Small ones have twice the limit, so that large ones do not stop them. Large ones share their
-     * limit with the tails of other leaders, which leave them a quarter of it.
+     * limit with the tails of other leaders, which leave them a quarter of it. The system group is exempt: while a position jump
+     * is pending, no other tail can commit before the shard map does.
      */
-    public boolean isFull(boolean isLargeWrite) {
-        return ownBytes >= (isLargeWrite ? Math.max(maxBytes - otherBytes, maxBytes / 4) : 2 * maxBytes);
+    public boolean isFull(Replica replica, boolean isLargeWrite) {
+        return !ShardRecords.isSystemGroup(replica.getGroupId())
+                && ownBytes >= (isLargeWrite ? Math.max(maxBytes - otherBytes, maxBytes / 4) : 2 * maxBytes);
     }
 
     /** Returns whether an election may start, which keeps the replica's tail on the heap until it commits. */
     public boolean canLead(Replica replica) {
-        return !hasLargeTail(replica) || ownBytes - (replica.isTailOwn ? replica.countedTailBytes : 0) < maxBytes;
+        return !hasLargeTail(replica)
+                || ShardRecords.isSystemGroup(replica.getGroupId())
+                || ownBytes - (replica.isTailOwn ? replica.countedTailBytes : 0) < maxBytes;
     }
 
     /** The limit leaves one leader its whole budget, and is above the size from which idle tails are evicted. */

@@ -111,7 +111,7 @@ public final class WritePipeline {
 
     /** Queues a write for a group that this node should lead, and starts an election if it does not. */
     public void submitWrite(Replica replica, PendingCall call) {
-        if (replicas.getTails().isFull(isLargeWrite(replica, call))) {
+        if (replicas.getTails().isFull(replica, isLargeWrite(replica, call))) {
             runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             call.refuseForNodeOverload("The voters cannot keep up with the bytes of this leader's writes");
             return;
@@ -121,7 +121,7 @@ public final class WritePipeline {
             WriteWindow window = replicator.getWriteWindow();
             if (call.getCall().hasDelivery()
                     ? window.isFullForDeliveries(queues.getGroupCount())
-                    : window.isFull(queues.getGroupCount())) {
+                    : window.isFull(queues.getGroupCount()) && !ShardRecords.isSystemGroup(replica.getGroupId())) {
                 runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
                 call.refuseForNodeOverload("The voters cannot keep up with this leader's writes");
                 return;
@@ -197,7 +197,7 @@ public final class WritePipeline {
     private void finishJob(Replica replica, WriteQueue queue, EvaluationJob job) {
         int entryBytes = job.measureUnreservedEntry(queue.largeCall != null && queue.largeCall.hasOutgrownPermit());
         boolean isLarge = entryBytes >= HeapTails.LARGE_TAIL_BYTES;
-        if (entryBytes > 0 && replicas.getTails().isFull(isLarge)) {
+        if (entryBytes > 0 && replicas.getTails().isFull(replica, isLarge)) {
             // The next run starts with all the units of this one, so it is discarded again only if it needs more.
             long permitBytes = Math.max(entryBytes, job.getFinalPermitBytes());
             queue.largeCall = isLarge
@@ -228,7 +228,8 @@ public final class WritePipeline {
         long maxBytes = MAX_TAIL_BYTES - replicator.getTailBytes(replica);
         PendingCall firstCall = queue.waitingCalls.element();
         if (maxBytes <= 0
-                || replicas.getTails().isFull(isLargeWrite(replica, firstCall) || queue.needsLargePermit(firstCall))) {
+                || replicas.getTails()
+                        .isFull(replica, isLargeWrite(replica, firstCall) || queue.needsLargePermit(firstCall))) {
             return;
         }
         JobQueue.Permit permit =
@@ -334,7 +335,7 @@ public final class WritePipeline {
             List<EvaluationJob.Input> inputs) {
         // The shard map may use the disk reserve, since adding a node is a remedy for full disks.
         boolean hasSpace = (!runtime.isDiskFull() && voters.hasWritableMajority(false))
-                || replica.getGroupId().equals(ShardRecords.SYSTEM_GROUP_ID);
+                || ShardRecords.isSystemGroup(replica.getGroupId());
         boolean hasLargePermit = permit.isHeld();
         // A part of a permit covers one call.
         int maxCallCount = hasLargePermit && !permit.isWhole() ? 1 : MAX_CALLS_PER_JOB;

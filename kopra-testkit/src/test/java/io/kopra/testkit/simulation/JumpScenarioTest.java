@@ -21,6 +21,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
@@ -489,6 +490,36 @@ class JumpScenarioTest {
         assertThat(readSnapshotInIsolation(C).getError().getMessage())
                 .as("the error of the snapshot read")
                 .isEmpty();
+    }
+
+    /** The tails exceed the limit of a leader, and none can commit before the shard map that has the jump. */
+    @Test
+    void jumpCommitsWhileUncommittedEntriesFillEveryLeader() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(400);
+        script.createGroups(groupIds);
+        Runnable heal = script.dropMessages(ScriptedCluster.SentMessage::isAccepted);
+        for (String groupId : groupIds) {
+            script.submit(
+                    A,
+                    script.createWrite(
+                            groupId, script.testbed.registry().createAction(null, List.of(), List.of(), 12_000, 0)));
+            script.runFor(LEASE_NANOS / 1_000);
+        }
+        script.runFor(ROUND_TRIP_NANOS);
+        List<Runnable> restarts = ALL_SITES.stream()
+                .map(site -> script.getMachine(site).cutPower())
+                .toList();
+        heal.run();
+        Runnable passMap = script.dropMessages(sent -> sent.body().groupId().equals(ShardRecords.SYSTEM_GROUP_ID));
+        restarts.forEach(Runnable::run);
+        script.runFor(5 * LEASE_NANOS);
+        passMap.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
+                .extracting(Shard::getRecoveryCount)
+                .doesNotContain(0);
+        script.commitWrite(A);
     }
 
     private Response readSnapshotInIsolation(int site) {

@@ -10,7 +10,7 @@ A regression of the fix of [first_release_restore_forgets_generated_ids](first_r
 
 **Fix.** Both sides use `computeBackupFloor`.
 
-**Also found** (`first_release_restore_keeps_contradicted_refusal`). An id that a group has cancelled stays refused after the restore of another cluster's 0.1.0 file that contains its write. The caller already had that refusal, release 0.4.0 answers the same, and the API guide now says so.
+**Also found:** [first_release_restore_keeps_contradicted_refusal](first_release_restore_keeps_contradicted_refusal.md).
 
 **Cost.** None.
 

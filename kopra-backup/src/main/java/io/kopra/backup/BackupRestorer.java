@@ -65,6 +65,9 @@ public record BackupRestorer(
         if (isOtherCluster()) {
             settings.getTemplateBuilder().setMinPosition(chooseMinPosition());
         }
+        if (!targetGroupId.equals(groupId)) {
+            settings.getTemplateBuilder().setIsFromOtherGroup(true);
+        }
         GroupRestore group = GroupRestore.newBuilder()
                 .setEntry(entry.toBuilder().setGroupId(targetGroupId))
                 .build();
@@ -321,7 +324,8 @@ public record BackupRestorer(
                 .putUnencodedChars(manifest.getClusterId() + "/" + manifest.getBackupId() + "/" + sourceGroupId)
                 .hash()
                 .asLong();
-        return RestoreGroups.newBuilder().setTemplate(RestoreChunk.newBuilder().setRestoreId(restoreId));
+        return RestoreGroups.newBuilder()
+                .setTemplate(RestoreChunk.newBuilder().setRestoreId(restoreId).setIsFromOtherGroup(isOtherCluster()));
     }
 
     private long chooseMinPosition() {

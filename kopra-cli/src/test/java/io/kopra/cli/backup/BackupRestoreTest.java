@@ -45,6 +45,7 @@ import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.task.GroupClient;
 import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.client.AdminClient;
+import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.core.model.StoredMessages;
@@ -571,6 +572,18 @@ class BackupRestoreTest {
                 .as("The file has the first named id")
                 .isEqualTo(101);
         assertThat(countDeadLetters(client, "deleted")).isEqualTo(1);
+    }
+
+    @Test
+    void leavesACancelledIdUnknownAfterAnotherClustersFileOfFormat1() throws Exception {
+        String oldFile =
+                Path.of(getClass().getResource("format-1.backup").toURI()).toString();
+        TransactionId id = TransactionId.generateId(System.currentTimeMillis());
+        assertThat(client.resolveCommit("mailbox", id, TIMEOUT)).isInstanceOf(CommitOutcome.Refused.class);
+
+        cluster.runBackupCommand(0, "restore", oldFile, "--all");
+
+        assertThat(client.resolveCommit("mailbox", id, TIMEOUT)).isInstanceOf(CommitOutcome.Unknown.class);
     }
 
     private static int countDeadLetters(KopraClient client, String groupId) {

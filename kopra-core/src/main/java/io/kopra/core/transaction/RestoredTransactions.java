@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Transaction ids across a restore (journal/restored-ids.md). The backup's records are staged and switched with its
  * rows, so they name exactly the transactions whose effects those rows contain. The group's own records from before the
- * restore stay in place: a refusal remains valid, and a commit that the backup lacks has been undone.
+ * restore stay in place: a refusal remains valid unless the backup may contain its id, and a commit that the backup
+ * lacks has been undone.
  *
  * <p>The receivers have the messages of a named id if it executed after the last restore of the cluster, or if the
  * backup of that restore had them. The next restore deletes the backup's records, so each such id also gets a marker.
@@ -53,9 +54,8 @@ final class RestoredTransactions {
         if (isPlaceholder(id, record)) {
             return restore.getClusterRestoreStartPosition() == 0 ? record : null;
         }
-        if (record.getPosition() >= restore.getPosition()
-                || record.hasError()
-                || policy == UndoPolicy.UNDO_POLICY_KEEP) {
+        boolean isValidRefusal = record.hasError() && (id.isNamed() || !restore.getMayContainRefusedIds());
+        if (record.getPosition() >= restore.getPosition() || isValidRefusal || policy == UndoPolicy.UNDO_POLICY_KEEP) {
             return record;
         }
         if (!id.isNamed()) {
@@ -190,7 +190,8 @@ final class RestoredTransactions {
         }
         LastRestore.Builder restore = state.getLastRestoreBuilder()
                 .setPosition(entry.getPosition())
-                .setHasGeneratedIds(lastChunk.hasStoredState());
+                .setHasGeneratedIds(lastChunk.hasStoredState())
+                .setMayContainRefusedIds(!lastChunk.hasStoredState() && lastChunk.getIsFromOtherGroup());
         if (lastChunk.getIsClusterRestore()) {
             restore.setClusterRestorePosition(entry.getPosition())
                     .setClusterRestoreStartPosition(state.getStagingStartPosition());
@@ -210,7 +211,7 @@ final class RestoredTransactions {
 
     /**
      * For a backup without generated ids, whose rows may have the effects of any id that is older than {@code lastChunkId}.
-     * The group's own records stay: refusals remain valid, and a later backup with ids can decide the others.
+     * The group's own records stay, since a later backup with ids can decide them.
      */
     static void expireGeneratedIds(TransactionId lastChunkId, EntryBuilder entry) {
         long wallMillis = entry.getContext().wallMillis();

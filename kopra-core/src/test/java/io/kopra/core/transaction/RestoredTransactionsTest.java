@@ -25,6 +25,7 @@ import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.TransactionRecord;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -231,6 +232,61 @@ class RestoredTransactionsTest {
         restoreLater(group, group.createBackup().clearStoredState().clearTransactionRows());
 
         assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    @Test
+    void leavesACancelledIdUnknownAfterAnotherGroupsBackupWithoutIds() {
+        Call put = createCall(createPut("key", "1").setIsResend(true));
+        Call namedPut = createNamedCall("order", createPut("order", "1"));
+        cancelCall(put);
+        cancelCall(namedPut);
+        RestoreChunk.Builder ownBackup = group.createBackup();
+
+        restoreLater(group, createBackupWithoutIds(put).setIsFromOtherGroup(true));
+
+        assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+        assertThat(submitForCode(group, namedPut)).isEqualTo(ErrorCode.STALE_POSITION);
+
+        restoreLater(group, ownBackup.clearStoredState().clearTransactionRows());
+
+        assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    @Test
+    void keepsACancellationAfterAnotherGroupsBackupWithIds() {
+        Call put = createCall(createPut("key", "1").setIsResend(true));
+        cancelCall(put);
+
+        restoreLater(group, new TestGroup().createBackup().setIsFromOtherGroup(true));
+
+        assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    /** The backup is the group's own, from before a rollback of all disks to the empty group. */
+    @Test
+    @KnownBug(name = "first_release_restore_after_rollback_keeps_refusal", failure = "the code of the restored write")
+    void leavesACancelledIdUnknownAfterABackupWithoutIdsFromBeforeARollback() {
+        Call put = createCall(createPut("key", "1").setIsResend(true));
+        RestoreChunk.Builder backup = createBackupWithoutIds(put);
+        cancelCall(put);
+
+        restoreLater(group, backup);
+
+        assertThat(submitForCode(group, put))
+                .as("the code of the restored write")
+                .isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+    }
+
+    private void cancelCall(Call call) {
+        Call.Builder cancellation = call.toBuilder();
+        cancellation.getRequestBuilder().getCommitBuilder().setBasePosition(Long.MAX_VALUE);
+        assertThat(submitForCode(group, cancellation.build())).isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    private static RestoreChunk.Builder createBackupWithoutIds(Call committedCall) {
+        TestGroup source = new TestGroup();
+        assertThat(source.submitCall(committedCall).hasError()).isFalse();
+        return source.createBackup().clearStoredState().clearTransactionRows();
     }
 
     @Test

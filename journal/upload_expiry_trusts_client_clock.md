@@ -6,6 +6,18 @@
 
 **Cause.** An upload's id has the client's time, its marker's key sorts by that time, and `UploadCollector` compares it with the nodes' clocks.
 
-**Open; no fix was built.** `IdClock` cannot date the id: it learns the groups' time only from a refusal, which comes after the id is in the first chunk's keys. A marker dated by the leader needs a new kind of write, or a second row that the attach also deletes.
+**Fix.** The marker's write sets the new `ConditionalWrite.returns_wall_millis`, so its result has the leader's time. If the upload id is over 10 s behind that,
+`ValueStreamer` replaces the id and the marker before it sends a chunk. It never moves the time back, so a leader whose clock is behind shortens no upload.
 
-**Test.** `UploadScenarioTest.keepsTheUploadOfAClientWhoseClockIsBehind`, expected to fail.
+| Rejected | Why |
+|---|---|
+| Date the id by `IdClock` | It learns the time only from a refusal, which a group with few commits never gives |
+| The leader refuses an expired marker | An earlier client with such a clock could not upload at all |
+| A second row with the leader's time | The attach of an earlier client would not delete it |
+
+**Not covered.** The client libraries of earlier releases still use their own clock.
+
+**Cost.** Two protocol fields, and one more commit for each upload of a client whose clock is behind. A leader whose clock is ahead delays the deletion of an abandoned upload by that much, as a client's does.
+
+**Tests.** `ValueStreamerTest` for the client, and `UploadScenarioTest.keepsAnUploadThatIsDatedByTheLeadersClock` for the nodes. They replace the expected failure, which wrote its marker without the client.
+On real processes, with the client 25 hours behind, the attach was refused before the fix and commits after it.

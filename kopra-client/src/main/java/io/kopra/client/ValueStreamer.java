@@ -27,19 +27,43 @@ record ValueStreamer(KopraClient client, String groupId, Duration timeout) {
     /** Bounds the memory of a transfer, and the bytes ahead of the group's other writes. */
     private static final int MAX_CHUNKS_IN_FLIGHT = 4;
 
+    /** An upload expires by the time in its id, which may be at most this far behind the leader's wall clock. */
+    private static final long MAX_CLOCK_LAG_MILLIS = 10_000;
+
     StreamedValue uploadValue(InputStream input) throws IOException {
         TransactionId uploadId = Requests.generateTransactionId();
         try {
-            ConditionalWrite marker = new ConditionalWriteBuilder()
-                    .putValue(StreamedValue.createMarkerKey(uploadId), uploadId.bytes())
-                    .build();
-            client.commitConditionalWrite(groupId, marker, timeout).requireCommitted();
+            long leaderMillis = commitFirstMarker(uploadId);
+            if (leaderMillis - uploadId.getCreationTimeMillis() > MAX_CLOCK_LAG_MILLIS) {
+                Key firstMarkerKey = StreamedValue.createMarkerKey(uploadId);
+                uploadId = TransactionId.generateId(leaderMillis);
+                // Unconditional, because the scrubber may have deleted the first marker.
+                ConditionalWrite replacement =
+                        createMarkerWrite(uploadId).deleteRow(firstMarkerKey).build();
+                client.commitConditionalWrite(groupId, replacement, timeout).requireCommitted();
+            }
             return new StreamedValue(uploadId, writeChunks(uploadId, input));
         } catch (IOException | RuntimeException exception) {
             // If this fails too, the upload expires.
             client.commitConditionalWrite(groupId, StreamedValue.createUploadDeletion(uploadId), timeout);
             throw exception;
         }
+    }
+
+    /** Returns the leader's wall time in milliseconds, or 0 if the result lacks it. */
+    private long commitFirstMarker(TransactionId uploadId) {
+        ConditionalWrite write = createMarkerWrite(uploadId).build().toBuilder()
+                .setReturnsWallMillis(true)
+                .build();
+        CommitOutcome.Committed outcome =
+                client.commitConditionalWrite(groupId, write, timeout).requireCommitted();
+        return outcome.isResultErased()
+                ? 0
+                : outcome.parseConditionalWriteResult().getWallMillis();
+    }
+
+    private static ConditionalWriteBuilder createMarkerWrite(TransactionId uploadId) {
+        return new ConditionalWriteBuilder().putValue(StreamedValue.createMarkerKey(uploadId), uploadId.bytes());
     }
 
     /** Returns the size of the value. */

@@ -65,8 +65,11 @@ final class ActionExecutor {
     private static ByteString executeConditionalWrite(
             ConditionalWrite write, String groupId, Authority authority, EntryBuilder entry) {
         long position = entry.getContext().getClientPosition();
+        long wallMillis = entry.getContext().wallMillis();
         return applyResult(
-                ConditionalWrites.executeWrite(write, groupId, position, entry.getUserRows()), authority, entry);
+                ConditionalWrites.executeWrite(write, groupId, position, wallMillis, entry.getUserRows()),
+                authority,
+                entry);
     }
 
     private static ByteString deleteGroup(String groupId, EntryBuilder entry) {

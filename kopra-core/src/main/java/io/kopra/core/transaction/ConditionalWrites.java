@@ -21,7 +21,8 @@ final class ConditionalWrites {
     private ConditionalWrites() {}
 
     /** Throws {@link KopraException} to refuse the write. */
-    static ActionResult executeWrite(ConditionalWrite write, String groupId, long position, RowReader userRows) {
+    static ActionResult executeWrite(
+            ConditionalWrite write, String groupId, long position, long wallMillis, RowReader userRows) {
         int falseConditionIndex = findFalseCondition(write.getConditionsList(), userRows);
         boolean isConditionTrue = falseConditionIndex < 0;
         if (!isConditionTrue && write.getElseStepsCount() == 0) {
@@ -33,6 +34,9 @@ final class ConditionalWrites {
         BufferedTransaction transaction = new BufferedTransaction(groupId, position, userRows);
         ConditionalWriteResult.Builder result =
                 ConditionalWriteResult.newBuilder().setIsConditionTrue(isConditionTrue);
+        if (write.getReturnsWallMillis()) {
+            result.setWallMillis(wallMillis);
+        }
         for (Step step : isConditionTrue ? write.getStepsList() : write.getElseStepsList()) {
             switch (step.getKindCase()) {
                 case MUTATION -> transaction.applyMutation(step.getMutation());

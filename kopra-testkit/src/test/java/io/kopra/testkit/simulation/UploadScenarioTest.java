@@ -5,18 +5,19 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Key;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.ConditionalWriteResult;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.model.NodeSettings.Timing;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
@@ -56,10 +57,19 @@ class UploadScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "upload_expiry_trusts_client_clock", failure = "the keys of the upload in progress")
-    void keepsTheUploadOfAClientWhoseClockIsBehind() {
+    void keepsAnUploadThatIsDatedByTheLeadersClock() throws InvalidProtocolBufferException {
         script.cluster.removeObserver(script.testbed.checker());
-        startUpload(SimulatedClock.START_WALL_MILLIS - Duration.ofHours(25).toMillis());
+        long id = script.testbed.registry().allocateId();
+        long clientMillis =
+                SimulatedClock.START_WALL_MILLIS - Duration.ofHours(25).toMillis();
+        Response response = executeRequest(script.createRequest(GROUP_ID)
+                .setCommit(script.testbed
+                        .client()
+                        .createCommit(id)
+                        .setTransactionId(ActionRegistry.encodeTransactionId(clientMillis, id)
+                                .bytes())
+                        .setConditionalWrite(ConditionalWrite.newBuilder().setReturnsWallMillis(true))));
+        startUpload(ConditionalWriteResult.parseFrom(response.getResult()).getWallMillis());
 
         script.runFor(3 * SCRUB_INTERVAL.toNanos());
 

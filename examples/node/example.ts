@@ -30,7 +30,7 @@ const FINAL_CODES = [
   "TRANSACTION_UNDONE",
 ];
 // A retry does not help with these. They are a refusal unless an earlier copy is undecided.
-const PERSISTENT_CODES = ["PERMISSION_DENIED", "PROCEDURE_TIMEOUT", "TRANSACTION_ID_TOO_OLD"];
+const PERSISTENT_CODES = ["PERMISSION_DENIED", "PROCEDURE_TIMEOUT"];
 // A response can have 24 MiB, and gRPC's default limit is 4 MiB.
 const CHANNEL_OPTIONS = { "grpc.max_receive_message_length": 24 << 20 };
 
@@ -43,9 +43,12 @@ function openClient(configFile: string): KopraClient {
   return new api.kopra.v1.Kopra(config.seeds[config.site][0], tls, CHANNEL_OPTIONS);
 }
 
+// A group's suggested time minus the monotonic time. It dates transaction ids if the wall clock is behind.
+let monotonicOffsetMillis = 0;
+
 function generateTransactionId(): Buffer {
   const id = randomBytes(16);
-  id.writeUIntBE(Date.now(), 0, 6);
+  id.writeUIntBE(Math.max(Date.now(), Math.ceil(performance.now() + monotonicOffsetMillis)), 0, 6);
   return id;
 }
 
@@ -63,7 +66,7 @@ function isFinalRefusal(code: string, position: number): boolean {
 
 /** Resends the write with one id until it is decided, so it applies at most once. Returns its position. */
 async function commitWrite(client: KopraClient, conditionalWrite: ConditionalWrite): Promise<number> {
-  const transactionId = generateTransactionId();
+  let transactionId = generateTransactionId();
   let failure: string | undefined;
   let isResend = false;
   for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
@@ -77,6 +80,10 @@ async function commitWrite(client: KopraClient, conditionalWrite: ConditionalWri
     } else {
       failure = response.error.message;
       isResend ||= response.error.code === "OUTCOME_UNKNOWN";
+      if (response.error.code === "TRANSACTION_ID_TOO_OLD" && !isResend) {
+        monotonicOffsetMillis = response.error.minTransactionTimeMillis - performance.now();
+        transactionId = generateTransactionId();
+      }
     }
     await sleep(RETRY_DELAY_MILLIS);
   }

@@ -29,7 +29,7 @@ FINAL_CODES = {
     api.TRANSACTION_UNDONE,
 }
 # A retry does not help with these. They are a refusal unless an earlier copy is undecided.
-PERSISTENT_CODES = {api.PERMISSION_DENIED, api.PROCEDURE_TIMEOUT, api.TRANSACTION_ID_TOO_OLD}
+PERSISTENT_CODES = {api.PERMISSION_DENIED, api.PROCEDURE_TIMEOUT}
 # A response can have 24 MiB, and gRPC's default limit is 4 MiB.
 CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 24 << 20)]
 
@@ -41,12 +41,24 @@ def open_channel(config_file: Path) -> grpc.Channel:
     return grpc.secure_channel(config["seeds"][config["site"]][0], credentials, CHANNEL_OPTIONS)
 
 
-def generate_transaction_id() -> bytes:
-    return (time.time_ns() // 1_000_000).to_bytes(6, "big") + os.urandom(10)
+class IdGenerator:
+    """Dates transaction ids by the wall clock, or from a group's suggested time if the wall clock is behind."""
+
+    monotonic_offset_nanos = 0
+
+    def set_min_time(self, time_millis: int) -> None:
+        self.monotonic_offset_nanos = time_millis * 1_000_000 - time.monotonic_ns()
+
+    def generate_id(self) -> bytes:
+        time_nanos = max(time.time_ns(), time.monotonic_ns() + self.monotonic_offset_nanos)
+        return (time_nanos // 1_000_000).to_bytes(6, "big") + os.urandom(10)
+
+
+id_generator = IdGenerator()
 
 
 def execute_request(stub: KopraStub, request: api.Request) -> api.Response:
-    """Resends `request` until it succeeds or is finally refused. A commit keeps its id, so it applies at most once."""
+    """Resends `request` until it succeeds or is finally refused. An undecided commit keeps its id, so it applies at most once."""
     for _ in range(MAX_ATTEMPTS):
         # A second clock lets the node serve current reads without asking other sites.
         request.sent_nanos = time.monotonic_ns()
@@ -59,6 +71,9 @@ def execute_request(stub: KopraStub, request: api.Request) -> api.Response:
                 return response
             if code in PERSISTENT_CODES and not request.commit.is_resend:
                 return response
+            if code == api.TRANSACTION_ID_TOO_OLD and not request.commit.is_resend:
+                id_generator.set_min_time(response.error.min_transaction_time_millis)
+                request.commit.transaction_id = id_generator.generate_id()
             failure, is_undecided = response.error.message, code == api.OUTCOME_UNKNOWN
         except grpc.RpcError as error:
             failure, is_undecided = str(error), True
@@ -82,7 +97,7 @@ def increment_row(stub: KopraStub) -> int:
         current = check_response(execute_request(stub, api.Request(group_id=GROUP_ID, read=read)))
         row = api.Row(key=KEY, value=b"%d" % (int(current.results[0].value or b"0") + 1))
         commit = api.CommitRequest(
-            transaction_id=generate_transaction_id(),
+            transaction_id=id_generator.generate_id(),
             base_position=current.position,
             writes=api.Writes(mutations=[api.Mutation(put=row)]),
         )

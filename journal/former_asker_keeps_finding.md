@@ -20,7 +20,7 @@ then blocked the group's next one for 30 lease durations. The fix makes those tw
 
 **Cost.** One more comparison after a finder's query that came too late, and one new kind of peer message. A lost query or answer still delays the confirmation by 30 lease durations.
 
-**Not covered.** [A node that no longer stores the group's shard](finding_outlives_shard_move.md).
+**Fixed later.** [A node that no longer stores the group's shard](finding_outlives_shard_move.md).
 
 **Test.** `PlacementForkScenarioTest.formerAskerClearsItsFindingOnceTheReplicasAreEqual`. Its first version passed without the fix: its witness was nearer than a full site, and so was never skipped.
 `refusalOfAnOutdatedQueryLeavesTheWaitingQueryToBeAnswered` covers the discarded query. The two conditions on a confirmation are by reasoning, and have no test of their own.

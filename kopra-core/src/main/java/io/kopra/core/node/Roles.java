@@ -253,6 +253,7 @@ final class Roles {
                 topology,
                 localVoter,
                 detector,
+                messenger,
                 groupMessenger,
                 batches,
                 replicas,

@@ -414,6 +414,8 @@ final class RunningNode implements Membership.Host {
             membership.handleMessage(sender, message.getMembership());
         } else if (message.hasJumpRequest()) {
             jumpRequester.handleRequest(sender.getMemberId(), message.getJumpRequest());
+        } else if (message.hasFindingTransfer()) {
+            roles.scrubber.handleFindingTransfer(sender.getMemberId(), message.getFindingTransfer());
         } else if (peer != null) {
             switch (message.getKindCase()) {
                 case HEARTBEAT -> detector.handleHeartbeat(peer, message.getHeartbeat(), frame);
@@ -432,7 +434,13 @@ final class RunningNode implements Membership.Host {
                 case CATCH_UP -> roles.handleCatchUpMessage(peer, frame.getShardMapVersion(), message.getCatchUp());
                 case BACKLOG_REQUEST -> roles.grantor.handleBacklogRequest(peer, message.getBacklogRequest());
                 case BACKLOG_PAGE -> roles.backlog.handlePage(peer, message.getBacklogPage());
-                case FORWARDED_CALL, FORWARDED_RESPONSE, HANDSHAKE, MEMBERSHIP, JUMP_REQUEST, KIND_NOT_SET -> {}
+                case FORWARDED_CALL,
+                        FORWARDED_RESPONSE,
+                        HANDSHAKE,
+                        MEMBERSHIP,
+                        JUMP_REQUEST,
+                        FINDING_TRANSFER,
+                        KIND_NOT_SET -> {}
             }
         }
     }

@@ -2,12 +2,14 @@ package io.kopra.core.scrub;
 
 import io.kopra.api.proto.Divergence;
 import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
+import io.kopra.core.proto.FindingTransfer;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.ScrubMessage;
@@ -93,6 +95,7 @@ public final class Scrubber {
     private final UploadCollector uploadCollector;
     private final ActiveGroups<Comparison> comparisons = new ActiveGroups<>();
     private final ScrubRecords records;
+    private final FindingTransfers transfers;
 
     /** After a fork, two sites may each lead a group and reject the other's rows. The one with the lower index wins. */
     private final Map<String, Long> keptUntilNanosByGroupId = new HashMap<>();
@@ -106,6 +109,7 @@ public final class Scrubber {
             Topology topology,
             LocalVoter localVoter,
             FailureDetector detector,
+            Messenger messenger,
             GroupMessenger groupMessenger,
             BatchWriter batches,
             ReplicaCache replicas,
@@ -123,6 +127,7 @@ public final class Scrubber {
         records = new ScrubRecords(runtime, batches);
         schedule = new ScrubSchedule(runtime, topology, replicas);
         rechecks = new RecheckSchedule(runtime);
+        transfers = new FindingTransfers(runtime, topology, messenger, batches, records, rechecks);
         getDivergences().stream()
                 .map(Divergence::getGroupId)
                 .filter(records::hasUnrepairedDivergence)
@@ -135,8 +140,13 @@ public final class Scrubber {
         return records.getRecord().getDivergencesList();
     }
 
+    public void handleFindingTransfer(int senderId, FindingTransfer transfer) {
+        transfers.handleTransfer(senderId, transfer);
+    }
+
     public void runTick() {
         trackRebuilds();
+        transfers.sendDueTransfers();
         keptUntilNanosByGroupId.values().removeIf(untilNanos -> untilNanos <= runtime.getNowNanos());
         responder.expireQueries();
         comparisons.visitStates((replica, comparison) -> {

@@ -19,7 +19,7 @@ import io.kopra.core.environment.DiskProof;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
-import io.kopra.junit.KnownBug;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -189,7 +189,6 @@ class PlacementForkScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "finding_outlives_shard_move", failure = "the findings of the drained node")
     void drainedNodeClearsItsFindingOnceTheReplicasAreEqual() {
         ScriptedCluster script = startCluster(
                 ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), Duration.ofNanos(5 * LEASE_NANOS)), 5);
@@ -220,6 +219,46 @@ class PlacementForkScenarioTest {
         assertThat(getStatus(script, A).getDivergencesList())
                 .as("the findings of the drained node")
                 .allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
+    }
+
+    /** With the default scrub interval, only the new member's rechecks can clear the finding. */
+    @Test
+    void findingMovesWithItsShardDespiteLostMessagesAndRestarts() {
+        ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
+        Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
+        Runnable deliverRejections =
+                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+        Runnable deliverQueries =
+                script.dropMessages(sent -> sent.message().getScrub().hasQuery());
+        Runnable deliverTransfers =
+                script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.FINDING_TRANSFER));
+        int newMachineIndex = script.cluster.getMachines().size();
+        Member node = script.cluster.addMachine(A).createMember();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setAdd(node)))
+                .isNull();
+        script.awaitSettledMembers();
+        String drainedName = getStatus(script, A).getNodeName();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDrain(drainedName)))
+                .isNull();
+        script.awaitSettledMembers();
+        script.getMachine(A).killProcess().run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(hasUnrepairedFinding(script, A)).isTrue();
+
+        deliverTransfers.run();
+        script.runUntil(() -> !hasUnrepairedFinding(script, A));
+        script.getMachine(newMachineIndex).cutPower().run();
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(hasUnrepairedFinding(script, newMachineIndex)).isTrue();
+
+        deliverRejections.run();
+        deliverQueries.run();
+        script.runFor(200 * LEASE_NANOS);
+        assertThat(listDivergences(script)).allMatch(divergence -> divergence.getRepairedSitesCount() > 0);
     }
 
     @Test
@@ -304,6 +343,11 @@ class PlacementForkScenarioTest {
                 .limit(2)
                 .map(PeerStatus::getSiteName)
                 .collect(Collectors.joining("", status.getSiteName(), ""));
+    }
+
+    private static boolean hasUnrepairedFinding(ScriptedCluster script, int machineIndex) {
+        return getStatus(script, machineIndex).getDivergencesList().stream()
+                .anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
     }
 
     private static NodeStatus getStatus(ScriptedCluster script, int site) {

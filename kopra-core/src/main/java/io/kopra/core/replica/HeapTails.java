@@ -61,6 +61,10 @@ public final class HeapTails {
         return ownBytes + otherBytes >= maxBytes;
     }
 
+    boolean hasAnyLargeTail() {
+        return !largeTails.isEmpty();
+    }
+
     List<Replica> listLargeTails() {
         return List.copyOf(largeTails);
     }

@@ -66,7 +66,7 @@ public final class ReplicaCache {
                 topology.getMemberId(),
                 incarnation,
                 runtime.settings().capacity().maxBufferedBytes());
-        tailLoader = new TailLoader(runtime, tails);
+        tailLoader = new TailLoader(runtime, tails, topology::isDiskVerified);
         evictor = new ReplicaEvictor(runtime, batches, replicas, writer, tails);
         for (Replica replica : recovered.dirtyReplicas()) {
             insertReplica(replica);

@@ -4,16 +4,19 @@ import io.kopra.api.Limits;
 import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.function.BooleanSupplier;
 
 /** Reads stored tails in order, while the heap has space for them. */
 final class TailLoader {
     private final NodeRuntime runtime;
+    private final BooleanSupplier isDiskVerified;
     private final HeapTails tails;
     private final ByteBudget budget;
     private long nextForcedLoadNanos;
 
-    TailLoader(NodeRuntime runtime, HeapTails tails) {
+    TailLoader(NodeRuntime runtime, HeapTails tails, BooleanSupplier isDiskVerified) {
         this.runtime = runtime;
+        this.isDiskVerified = isDiskVerified;
         this.tails = tails;
         budget = new ByteBudget(runtime.settings().capacity().getTransferBytes());
     }
@@ -38,9 +41,14 @@ final class TailLoader {
                         })));
     }
 
+    /** No tail commits until the disk is verified, and only large tails are evicted for their size. */
+    private boolean canFreeHeapSpace() {
+        return isDiskVerified.getAsBoolean() || tails.hasAnyLargeTail();
+    }
+
     /** The tails on the heap may wait for the one that is stored, so one load in each settle interval always starts. */
     private void awaitHeapSpace(Runnable startLoad) {
-        if (tails.canLoadTail() || runtime.getNowNanos() >= nextForcedLoadNanos) {
+        if (tails.canLoadTail() || !canFreeHeapSpace() || runtime.getNowNanos() >= nextForcedLoadNanos) {
             nextForcedLoadNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
             startLoad.run();
         } else {

@@ -43,7 +43,7 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
 
     @Test
     void loadsTailsUpToTheBudgetAndThenOneInEachSettleInterval() {
-        TailLoader loader = new TailLoader(runtime, tails);
+        TailLoader loader = new TailLoader(runtime, tails, () -> true);
         for (int index = 0; index < 100; index++) {
             Replica replica = ReplicaCodec.decodeReplica(
                     GroupHeader.newBuilder().setLastPosition(1).build(), "g" + index, 0, 0);

@@ -46,7 +46,7 @@ The response to a write of the adopted tail, or to its resend, still has the ear
 ## Cost
 
 - One more entry for each group that has a tail or a lagging full replica during a jump: a replica cannot tell an adopted entry from an old commit that it had missed. Its snapshot reads there wait for that entry.
-- The background request is dropped if it fails, if the node restarts or its disk is full, or if 16,384 others are queued. The replica's next snapshot read of that group can then need a majority.
+- The background request is dropped if it fails, if the node restarts or its disk is full, or if 16,384 others are queued. [Background repair repeats it](dropped_jump_request_blocks_snapshots.md).
 - A new field in WAL records and headers, in data format 6, which earlier releases refuse to open. A tail that an earlier release has committed is not marked.
 
 ## Tests

@@ -301,6 +301,7 @@ final class Roles {
                 new LogStream(runtime, localVoter, standby, loadMonitor, pacer, catchUpQueries, pageApplier),
                 snapshotReceiver,
                 backlog,
+                currentReads.getJumpEntryRequests(),
                 Map.of(
                         WorkKind.RETAINED,
                         this::queryApplied,

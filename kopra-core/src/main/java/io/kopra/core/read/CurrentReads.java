@@ -1,6 +1,7 @@
 package io.kopra.core.read;
 
 import io.kopra.api.proto.Response;
+import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
@@ -107,6 +108,10 @@ public final class CurrentReads {
         };
         replicaLog.addCommitListener((replica, _) -> enqueueIfNeeded.accept(replica));
         replicaLog.addInstallListener(enqueueIfNeeded);
+    }
+
+    public BackgroundRepair.JumpEntryRequests getJumpEntryRequests() {
+        return jumpEntries;
     }
 
     /** Returns whether the replica's snapshot reads need a majority until the jump's entry commits. */

@@ -1,6 +1,7 @@
 package io.kopra.core.read;
 
 import io.kopra.api.proto.Response;
+import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashSet;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Asks the leaders of groups for the entry that applies their shard's latest position jump. */
-final class JumpEntries {
+final class JumpEntries implements BackgroundRepair.JumpEntryRequests {
     /** Queued requests start only while fewer are pending, so that they do not overload the node. */
     private static final int MAX_PENDING_REQUESTS = 256;
 
@@ -24,6 +25,9 @@ final class JumpEntries {
     private final Consumer<String> onCommitted;
     private final Set<String> requestedGroupIds = new HashSet<>();
     private final SequencedSet<String> queuedGroupIds = new LinkedHashSet<>();
+
+    /** The subset of {@link #requestedGroupIds} that no read has requested first. */
+    private final Set<String> backgroundGroupIds = new HashSet<>();
 
     /**
      * @param isStillNeeded tests the group id of a queued request before it starts
@@ -54,6 +58,7 @@ final class JumpEntries {
                                 call,
                                 response -> runtime.timers().scheduleAfter(0, () -> {
                                     requestedGroupIds.remove(groupId);
+                                    backgroundGroupIds.remove(groupId);
                                     if (!response.hasError()) {
                                         onCommitted.accept(groupId);
                                     }
@@ -61,7 +66,7 @@ final class JumpEntries {
                                 })));
     }
 
-    /** Queues a request for which no call waits. If the queue is full or the request fails, the group's next read repeats it. */
+    /** Queues a request for which no call waits. If the queue is full or the request fails, {@link BackgroundRepair} repeats it. */
     void enqueueRequest(String groupId) {
         if (queuedGroupIds.isEmpty()) {
             runtime.timers().scheduleAfter(0, this::startQueuedRequests);
@@ -75,9 +80,27 @@ final class JumpEntries {
         while (!queuedGroupIds.isEmpty() && requestedGroupIds.size() < MAX_PENDING_REQUESTS) {
             String groupId = queuedGroupIds.removeFirst();
             // With no free space, these entries would fill the WAL.
-            if (!runtime.isDiskFull() && isStillNeeded.test(groupId)) {
-                requestEntry(groupId);
+            if (!runtime.isDiskFull()) {
+                startBackgroundRequest(groupId);
             }
         }
+    }
+
+    @Override
+    public void startBackgroundRequest(String groupId) {
+        if (!requestedGroupIds.contains(groupId) && isStillNeeded.test(groupId)) {
+            backgroundGroupIds.add(groupId);
+            requestEntry(groupId);
+        }
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return requestedGroupIds.size() < MAX_PENDING_REQUESTS;
+    }
+
+    @Override
+    public int countBackgroundRequests() {
+        return queuedGroupIds.size() + backgroundGroupIds.size();
     }
 }

@@ -428,6 +428,9 @@ public final class Replica {
         if (promisedBallot.getSite() != site && placement.getHomeSite() == site && Placements.isAssigned(placement)) {
             kinds |= WorkKind.NON_PREFERRED_LEADER.getMask();
         }
+        if (requiredJumpOffset != 0 && hasRows && commitPosition > 0) {
+            kinds |= WorkKind.JUMP_ENTRY.getMask();
+        }
         if (hasTail()) {
             return kinds | WorkKind.TAIL.getMask();
         }

@@ -23,13 +23,13 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.check.OffsetChecker;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -471,7 +471,6 @@ class JumpScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "dropped_jump_request_blocks_snapshots", failure = "the error of the snapshot read")
     void isolatedSiteServesASnapshotAfterARestartHasDroppedItsJumpRequest() {
         Runnable restart = script.getMachine(C).killProcess();
         script.commitWrite(A);
@@ -490,6 +489,36 @@ class JumpScenarioTest {
         assertThat(readSnapshotInIsolation(C).getError().getMessage())
                 .as("the error of the snapshot read")
                 .isEmpty();
+    }
+
+    @Test
+    void failedJumpRequestCountsAsLagAndIsRepeated() {
+        Runnable heal = catchUpWithoutJumpEntry();
+        script.runUntil(() -> getLaggingGroupCount(C) == 1);
+        script.runFor(20 * LEASE_NANOS);
+
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(getLaggingGroupCount(C)).isZero();
+        assertThat(readSnapshotInIsolation(C).getError().getMessage()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {B, C})
+    void jumpRequestIsNotRepeatedWhileAVotersDiskIsFull(int fullDiskSite) {
+        Runnable heal = catchUpWithoutJumpEntry();
+        long commitPosition = script.describeReplica(GROUP_ID, A).getCommitPosition();
+        Runnable freeDiskSpace = script.getHardware(fullDiskSite).fullDisk.addHold();
+        script.runFor(20 * LEASE_NANOS);
+
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, A).getCommitPosition()).isEqualTo(commitPosition);
+
+        freeDiskSpace.run();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(readSnapshotInIsolation(C).getError().getMessage()).isEmpty();
     }
 
     /** The tails exceed the limit of a leader, and none can commit before the shard map that has the jump. */
@@ -519,6 +548,7 @@ class JumpScenarioTest {
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
                 .extracting(Shard::getRecoveryCount)
                 .doesNotContain(0);
+        assertThat(ALL_SITES).allMatch(this::isRunning);
         script.commitWrite(A);
     }
 
@@ -550,6 +580,24 @@ class JumpScenarioTest {
         script.runUntil(() -> ALL_SITES.stream()
                 .allMatch(site -> isRunning(site) && script.getMachine(site).hasDiskProof()));
         script.runFor(2 * LEASE_NANOS);
+    }
+
+    /** C learns a commit from before a jump. Its requests for the jump's entry are dropped until the returned action runs. */
+    private Runnable catchUpWithoutJumpEntry() {
+        Runnable restart = script.getMachine(C).killProcess();
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+                .isNull();
+        Runnable heal =
+                script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.FORWARDED_CALL));
+        restart.run();
+        script.runFor(5 * LEASE_NANOS);
+        return heal;
+    }
+
+    private long getLaggingGroupCount(int site) {
+        return Objects.requireNonNull(script.getMachine(site).getStatus()).getLaggingGroupCount();
     }
 
     private List<Runnable> stopSites(List<Integer> sites) {

@@ -22,3 +22,6 @@ Queued and pending background requests count as lagging groups, so `status` wait
 **Cost.** One index key for each overdue group, and one empty commit for each group whose request was dropped before. No release has written `required_jump_offset`, so no stored header lacks its key.
 
 **Tests.** `JumpScenarioTest.isolatedSiteServesASnapshotAfterARestartHasDroppedItsJumpRequest`, `failedJumpRequestCountsAsLagAndIsRepeated` and `jumpRequestIsNotRepeatedWhileAVotersDiskIsFull`.
+
+On three real processes, a site 200 ms from the others caught up on 40,000 groups, and the others were killed once `status` said "fully replicated". Before the fix that was after 33 s, and 19,008 snapshot reads gave `NO_MAJORITY`.
+With it, that was after 56 s, and none failed. Each is one run on four contended cores.

@@ -17,3 +17,5 @@ It acknowledges once it votes and its WAL is synced, and the sender then deletes
 **Cost.** One new kind of peer message. A transferred finding counts among the receiver's latest 16. A node that is removed before it can send a finding still loses it.
 
 **Tests.** `PlacementForkScenarioTest.drainedNodeClearsItsFindingOnceTheReplicasAreEqual` and `findingMovesWithItsShardDespiteLostMessagesAndRestarts`.
+
+On five real nodes, the reporting node was stopped, drained and restarted. Before the fix it still named the group 40 s later. With it, the new member logged the finding, and no node named the group after about 15 s.

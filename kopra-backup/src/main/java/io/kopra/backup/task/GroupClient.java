@@ -14,6 +14,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Writes;
 import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.client.ClientOptions;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import io.kopra.client.RetryState;
@@ -21,13 +22,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
-/** The requests of backups and restores, with one timeout and one bandwidth limit. Failures name their group. */
-public record GroupClient(KopraClient client, Duration timeout, IntConsumer byteLimiter) {
+/**
+ * The requests of backups and restores, with one timeout and one bandwidth limit. Failures name their group.
+ *
+ * @param commitBytePermits from {@link #createCommitBytePermits}, and shared by all instances that restore through {@code client}
+ */
+public record GroupClient(KopraClient client, Duration timeout, IntConsumer byteLimiter, Semaphore commitBytePermits) {
+    /** A client fails requests above its in-flight limit, so commits wait well below it. */
+    private static final int MAX_IN_FLIGHT_COMMIT_BYTES = Math.toIntExact(ClientOptions.DEFAULT.maxInFlightBytes() / 4);
+
     public GroupClient(KopraClient client, Duration timeout) {
-        this(client, timeout, _ -> {});
+        this(client, timeout, _ -> {}, createCommitBytePermits());
+    }
+
+    static Semaphore createCommitBytePermits() {
+        return new Semaphore(MAX_IN_FLIGHT_COMMIT_BYTES, true);
     }
 
     /** Returns whether the group has sent or received a message. */
@@ -109,13 +122,24 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
                         .get());
     }
 
+    /** Waits for one permit per encoded byte of {@code commit}. The timeout starts after that wait. */
     CommitOutcome.Committed executeCommit(String groupId, CommitRequest.Builder commit) {
-        return callGroup(
-                groupId,
-                () -> client.getAsyncClient()
-                        .executeCommit(groupId, commit.build(), timeout)
-                        .get()
-                        .requireCommitted());
+        CommitRequest request = commit.build();
+        int permitCount = Math.min(request.getSerializedSize(), MAX_IN_FLIGHT_COMMIT_BYTES);
+        return callGroup(groupId, () -> {
+            commitBytePermits.acquire(permitCount);
+            CompletableFuture<CommitOutcome> outcome;
+            try {
+                outcome = client.getAsyncClient().executeCommit(groupId, request, timeout);
+            } catch (RuntimeException exception) {
+                commitBytePermits.release(permitCount);
+                throw exception;
+            }
+            // The commit of an interrupted task stays in flight, so only its completion releases the permits.
+            return outcome.whenComplete((_, _) -> commitBytePermits.release(permitCount))
+                    .get()
+                    .requireCommitted();
+        });
     }
 
     /** If the request is lost, the pin expires. */

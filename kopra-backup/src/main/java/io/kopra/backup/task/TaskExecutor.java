@@ -56,6 +56,7 @@ public final class TaskExecutor {
     private final AtomicLong progressCount = new AtomicLong();
 
     private final Semaphore copyTaskPermits = new Semaphore(MAX_RUNNING_COPY_TASKS, true);
+    private final Semaphore commitBytePermits = GroupClient.createCommitBytePermits();
     private final int permitCount;
     private final Semaphore permits;
     private final RateLimiter byteLimiter = RateLimiter.create(Double.POSITIVE_INFINITY);
@@ -97,14 +98,17 @@ public final class TaskExecutor {
                     pack -> 2L * pack.getSizeBytes(),
                     pack -> checkPack(repositorySource.get(), pack));
         }
-        GroupClient client =
-                new GroupClient(clientSource.get(), Duration.ofMillis(task.getRequestTimeoutMillis()), byteCount -> {
+        GroupClient client = new GroupClient(
+                clientSource.get(),
+                Duration.ofMillis(task.getRequestTimeoutMillis()),
+                byteCount -> {
                     awaitBandwidth(byteCount);
                     // A restore is urgent, and its own large commits would count as slow live traffic.
                     if (!task.hasRestore()) {
                         host.awaitBandwidth(byteCount);
                     }
-                });
+                },
+                commitBytePermits);
         return switch (task.getKindCase()) {
             case COPY ->
                 ConcurrentTasks.callWithPermits(

@@ -35,6 +35,7 @@ import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Step;
 import io.kopra.api.proto.Writes;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
@@ -54,6 +55,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -424,6 +426,33 @@ class BackupRestoreTest {
         try (TestCluster newCluster = new TestCluster(directory, "new")) {
             newCluster.runBackupCommand(0, "restore", file, "--all");
         }
+    }
+
+    @Test
+    void restoresDeadLettersWhoseFieldsTogetherExceedTheLimitOfARequest() throws InterruptedException {
+        ByteString bytes = ByteString.copyFromUtf8("x");
+        // A step has five fields. The first message is smaller than a chunk, so one chunk has both.
+        Step step =
+                Step.newBuilder().setMutation(Mutations.createPut(bytes, bytes)).build();
+        for (int stepCount : new int[] {20_000, 90_000}) {
+            QueueMessage.Builder message = QueueMessage.newBuilder().addReceiverGroupIds("receiver");
+            message.getConditionalWriteBuilder()
+                    .addAllSteps(Collections.nCopies(stepCount, step))
+                    .addAllElseSteps(Collections.nCopies(stepCount, step))
+                    // Fails, because the row that the other steps put is not a counter.
+                    .addStepsBuilder()
+                    .getAddBuilder()
+                    .setKey(bytes);
+            client.commitWrites(
+                            "sender", Writes.newBuilder().addMessages(message).build(), TIMEOUT)
+                    .requireCommitted();
+        }
+        waitUntil(() -> countDeadLetters(client, "receiver") == 2);
+        cluster.runBackupCommand(0, "create", file);
+
+        cluster.runBackupCommand(0, "restore", file, "--all");
+
+        assertThat(countDeadLetters(client, "receiver")).isEqualTo(2);
     }
 
     @Test

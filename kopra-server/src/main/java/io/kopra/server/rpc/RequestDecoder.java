@@ -13,6 +13,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.core.proto.Call;
@@ -69,6 +70,8 @@ final class RequestDecoder {
     private long sentNanos;
     private int fieldCount;
     private int copyFieldCount;
+    private int exemptFieldCount;
+    private boolean isPrivileged;
 
     private RequestDecoder(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
@@ -144,10 +147,24 @@ final class RequestDecoder {
         return HEAP_BYTES_PER_REQUEST + (long) length;
     }
 
-    /** Returns an estimate of the decoded size, or throws {@link KopraException}. */
+    /** Like {@link #measureHeapBytes(boolean)}, for an unprivileged caller. */
     long measureHeapBytes() {
+        return measureHeapBytes(/* isPrivileged= */ false);
+    }
+
+    /**
+     * Returns an estimate of the decoded size, or throws {@link KopraException}. If {@code isPrivileged}, the contents of
+     * {@code RestoreChunk.messages} are exempt from {@link #MAX_FIELDS}: they are from several commits, each of which
+     * may have reached that limit.
+     */
+    long measureHeapBytes(boolean isPrivileged) {
+        this.isPrivileged = isPrivileged;
         try {
-            countFields(CodedInputStream.newInstance(bytes, offset, length), Request.getDescriptor(), 0);
+            countFields(
+                    CodedInputStream.newInstance(bytes, offset, length),
+                    Request.getDescriptor(),
+                    0,
+                    /* isExempt= */ false);
         } catch (IOException e) {
             throw createMalformedException("request", e);
         }
@@ -179,14 +196,16 @@ final class RequestDecoder {
         }
     }
 
-    private void countFields(CodedInputStream input, Descriptor type, int depth) throws IOException {
+    private void countFields(CodedInputStream input, Descriptor type, int depth, boolean isExempt) throws IOException {
         Limits.checkLimit("The request's nesting depth", depth, MAX_DEPTH);
         for (int tag; (tag = input.readTag()) != 0; ) {
             fieldCount++;
-            if (copyFieldCount < MAX_COPY_FIELDS && isCopyField(type, WireFormat.getTagFieldNumber(tag))) {
+            if (isExempt) {
+                exemptFieldCount++;
+            } else if (copyFieldCount < MAX_COPY_FIELDS && isCopyField(type, WireFormat.getTagFieldNumber(tag))) {
                 copyFieldCount++;
             }
-            Limits.checkLimit("The request's field count", fieldCount - copyFieldCount, MAX_FIELDS);
+            Limits.checkLimit("The request's field count", fieldCount - copyFieldCount - exemptFieldCount, MAX_FIELDS);
             FieldDescriptor field = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
                     ? type.findFieldByNumber(WireFormat.getTagFieldNumber(tag))
                     : null;
@@ -196,7 +215,9 @@ final class RequestDecoder {
                 sentNanos = input.readFixed64();
             } else if (field != null && field.getType() == FieldDescriptor.Type.MESSAGE) {
                 int outerLimit = input.pushLimit(input.readRawVarint32());
-                countFields(input, field.getMessageType(), depth + 1);
+                Descriptor fieldType = field.getMessageType();
+                boolean startsExemption = isPrivileged && fieldType.equals(ExportedMessage.getDescriptor());
+                countFields(input, fieldType, depth + 1, isExempt || startsExemption);
                 input.popLimit(outerLimit);
             } else {
                 skipField(input, tag);

@@ -154,7 +154,7 @@ public final class RequestQueue {
                 return null;
             }
             try {
-                long heapBytes = decoder.measureHeapBytes();
+                long heapBytes = decoder.measureHeapBytes(identity.hasRole(Identity.Role.ADMIN));
                 RequestError refusal = batchError == null ? checkAdmission() : batchError;
                 if (refusal != null) {
                     return createRefusal(decoder.getRequestId(), refusal);

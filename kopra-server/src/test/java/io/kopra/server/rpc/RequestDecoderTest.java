@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
+import io.kopra.api.EncodedFields;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -19,6 +20,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Step;
 import io.kopra.api.proto.Writes;
@@ -108,6 +110,53 @@ class RequestDecoderTest {
                 },
                 request -> RequestDecoder.readRequest(request.toByteString().newInput())
                         .measureHeapBytes());
+    }
+
+    @Test
+    void acceptsAValidRestoreChunkAboveTheFieldLimitOnlyFromAPrivilegedCaller() {
+        Row row = Mutations.createRow(ByteString.copyFromUtf8("k"), ByteString.copyFromUtf8("v"));
+        Step step =
+                Step.newBuilder().setMutation(Mutation.newBuilder().setPut(row)).build();
+        QueueMessage.Builder message = QueueMessage.newBuilder().addReceiverGroupIds("receiver");
+        message.getConditionalWriteBuilder()
+                .addAllSteps(Collections.nCopies(Limits.MAX_MUTATIONS, step))
+                .addAllElseSteps(Collections.nCopies(Limits.MAX_MUTATIONS, step));
+        Request.Builder builder = createCommitRequest();
+        RestoreChunk.Builder chunk = builder.getCommitBuilder()
+                .getRestoreChunkBuilder()
+                .addAllRows(Collections.nCopies(Limits.MAX_MUTATIONS, row))
+                .addAllTransactionRows(Collections.nCopies(Limits.MAX_MUTATIONS, row));
+        chunk.addMessagesBuilder().setUndelivered(message);
+        chunk.addMessagesBuilder().getDeadLetterBuilder().setMessage(message);
+        Request request = builder.build();
+        RequestValidator.validateRequest(request);
+
+        assertThat(measureHeapBytes(request, /* isPrivileged= */ true))
+                .as("the estimate includes the exempt fields")
+                .isGreaterThan(2L * Limits.MAX_FIELDS * EncodedFields.HEAP_BYTES_PER_FIELD);
+        assertThatThrownBy(() -> measureHeapBytes(request, /* isPrivileged= */ false))
+                .hasMessageContaining("field count");
+    }
+
+    @Test
+    void limitsTheFieldsOfAPrivilegedActionThatReplacesARestoreChunk() {
+        Request.Builder restore = createCommitRequest();
+        restore.getCommitBuilder().getRestoreChunkBuilder().addMessagesBuilder().setGroupPrefix("tenant/");
+        Request.Builder write = createCommitRequest();
+        write.getCommitBuilder()
+                .getConditionalWriteBuilder()
+                .addAllSteps(Collections.nCopies(Limits.MAX_FIELDS, Step.getDefaultInstance()));
+        RequestDecoder decoder = RequestDecoder.readRequest(restore.build()
+                .toByteString()
+                .concat(write.build().toByteString())
+                .newInput());
+
+        assertThatThrownBy(() -> decoder.measureHeapBytes(/* isPrivileged= */ true))
+                .hasMessageContaining("field count");
+    }
+
+    private static long measureHeapBytes(Request request, boolean isPrivileged) {
+        return RequestDecoder.readRequest(request.toByteString().newInput()).measureHeapBytes(isPrivileged);
     }
 
     @Test

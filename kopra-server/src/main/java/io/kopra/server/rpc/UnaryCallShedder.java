@@ -15,6 +15,7 @@ import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,12 @@ import java.util.function.BooleanSupplier;
  * as a read, so refusals alone would saturate the node (journal/overload.md).
  */
 final class UnaryCallShedder extends Http2FrameListenerDecorator {
+    /** A poll that takes longer than this to read its sockets is behind, and refuses its remaining calls. */
+    static final long MAX_POLL_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
+    static final int MIN_CALLS_PER_POLL = 256;
+
     /** After a refusal the socket is not read for this long, so that its next calls share their system calls. */
     private static final long PAUSE_MILLIS = 400;
 
@@ -40,10 +47,10 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     /** A refused stream counts as open until its answer is flushed. */
     private static final int REFUSALS_PER_FLUSH = 32;
 
-    private static final FastThreadLocal<PollDurationLimit> POLL_LIMIT = new FastThreadLocal<>() {
+    private static final FastThreadLocal<Poll> POLL = new FastThreadLocal<>() {
         @Override
-        protected PollDurationLimit initialValue() {
-            return new PollDurationLimit(System::nanoTime);
+        protected Poll initialValue() {
+            return new Poll();
         }
     };
 
@@ -78,9 +85,7 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
             throws Http2Exception {
         if (!isLast
                 && PATH.contentEquals(headers.path())
-                && (!POLL_LIMIT.get().admitCall(context.executor())
-                        || requests.isBacklogged()
-                        || isMemoryLow.getAsBoolean())) {
+                && (!POLL.get().admitCall(context) || requests.isBacklogged() || isMemoryLow.getAsBoolean())) {
             http2.connection().stream(streamId).setProperty(requestIdKey, OptionalLong.empty());
         } else {
             super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, isLast);
@@ -152,6 +157,20 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
         encoder.writeHeaders(context, streamId, TRAILERS, 0, true, context.newPromise());
         if (++refusalCount % REFUSALS_PER_FLUSH == 0) {
             http2.flush(context);
+        }
+    }
+
+    /** One pass of an I/O thread over its readable sockets, after which it runs its tasks. */
+    private static final class Poll {
+        private int callCount;
+        private long startNanos;
+
+        boolean admitCall(ChannelHandlerContext context) {
+            if (callCount++ == 0) {
+                startNanos = System.nanoTime();
+                context.executor().execute(() -> callCount = 0);
+            }
+            return callCount <= MIN_CALLS_PER_POLL || System.nanoTime() - startNanos < MAX_POLL_NANOS;
         }
     }
 }

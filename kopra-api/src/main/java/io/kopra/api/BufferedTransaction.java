@@ -19,7 +19,13 @@ public final class BufferedTransaction implements Transaction {
     private final String groupId;
     private final LongSupplier position;
     private final WriteBuffer buffer = new WriteBuffer();
+
+    /** Deletes ranges in which {@link #buffer} replaces every base row, so that scans do not fetch those rows again. */
+    private final WriteBuffer replacedRanges = new WriteBuffer();
+
     private final RowReader rows;
+    private Scan lastScan = Scan.getDefaultInstance();
+    private @Nullable QueryResult lastPage;
     private final List<QueueMessage> messages = new ArrayList<>();
     private long messageBytes;
     private long messageFieldCount;
@@ -34,7 +40,7 @@ public final class BufferedTransaction implements Transaction {
     public BufferedTransaction(String groupId, LongSupplier position, RowReader base) {
         this.groupId = groupId;
         this.position = position;
-        this.rows = buffer.readThrough(base);
+        this.rows = buffer.readThrough(replacedRanges.readThrough(base));
     }
 
     @Override
@@ -66,7 +72,31 @@ public final class BufferedTransaction implements Transaction {
     @Override
     public QueryResult scanPage(Scan scan) {
         runValidation(() -> RequestValidator.validateRange(scan.getRange()));
-        return rows.scanRows(scan);
+        if (lastPage != null && !buffer.isEmpty()) {
+            recordReplacedRange(lastPage);
+        }
+        QueryResult page = rows.scanRows(scan);
+        lastScan = scan;
+        lastPage = page;
+        return page;
+    }
+
+    /** Records the range that {@code page} of the last scan covers, up to its first row that is still unwritten. */
+    private void recordReplacedRange(QueryResult page) {
+        KeyRange range = lastScan.getRange();
+        for (int index = 0; index < page.getRowsCount(); index++) {
+            ByteString key = page.getRows(index).getKey();
+            boolean isWritten = buffer.isWritten(key);
+            if (!isWritten || index == page.getRowsCount() - 1) {
+                range = lastScan.getIsReverse()
+                        ? KeyRanges.createRange(isWritten ? key : KeyRanges.computeSuccessor(key), range.getEnd())
+                        : KeyRanges.createRange(range.getStart(), isWritten ? KeyRanges.computeSuccessor(key) : key);
+                break;
+            }
+        }
+        if (!KeyRanges.isEmptyRange(range) && !buffer.findPointMutations(range).isEmpty()) {
+            replacedRanges.applyMutation(Mutations.createDeleteRange(range));
+        }
     }
 
     @Override

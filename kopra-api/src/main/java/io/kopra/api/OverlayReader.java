@@ -30,11 +30,12 @@ record OverlayReader(WriteBuffer buffer, RowReader base) implements RowReader {
         if (buffer.isEmpty()) {
             return base.getValues(keys);
         }
-        List<ByteString> baseKeys = keys.stream().filter(key -> !isWritten(key)).toList();
+        List<ByteString> baseKeys =
+                keys.stream().filter(key -> !buffer.isWritten(key)).toList();
         Iterator<@Nullable ByteString> baseValues = base.getValues(baseKeys).iterator();
         List<@Nullable ByteString> values = new ArrayList<>(keys.size());
         for (ByteString key : keys) {
-            values.add(isWritten(key) ? getValue(key) : baseValues.next());
+            values.add(buffer.isWritten(key) ? getValue(key) : baseValues.next());
         }
         return values;
     }
@@ -77,10 +78,6 @@ record OverlayReader(WriteBuffer buffer, RowReader base) implements RowReader {
             baseRow = cursor.readRow();
         }
         return page.build();
-    }
-
-    private boolean isWritten(ByteString key) {
-        return buffer.findPointMutation(key) != null || buffer.findDeletedRange(key) != null;
     }
 
     /** Reads the base rows outside the deleted ranges. It reads at most one page inside each deleted range. */

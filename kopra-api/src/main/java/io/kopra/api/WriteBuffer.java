@@ -68,6 +68,10 @@ public final class WriteBuffer {
         return pointMutations.get(key);
     }
 
+    boolean isWritten(ByteString key) {
+        return findPointMutation(key) != null || findDeletedRange(key) != null;
+    }
+
     /** Returns a view of the puts and deletes in {@code range}, which must not be empty. */
     NavigableMap<ByteString, Mutation> findPointMutations(KeyRange range) {
         return range.getEnd().isEmpty()

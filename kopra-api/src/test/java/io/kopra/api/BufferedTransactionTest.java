@@ -4,11 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TemplatePart;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferedTransactionTest {
     private static final ByteString LARGEST_VALUE = ByteString.copyFrom(new byte[Limits.MAX_VALUE_BYTES]);
@@ -116,5 +126,90 @@ class BufferedTransactionTest {
         assertThat(transaction.getValue(chunkKey)).isNotNull();
         StreamedValue.deleteValue(transaction, KEY);
         assertThat(transaction.getValue(chunkKey)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsEachRowOnceIfItDeletesEachPageAndScansAgain(boolean isReverse) {
+        WriteBuffer storedRows = new WriteBuffer();
+        for (int index = 0; index < 1_000; index++) {
+            storedRows.applyMutation(
+                    Mutations.createPut(KEY.appendElements(index).bytes(), ByteString.EMPTY));
+        }
+        List<Row> fetchedRows = new ArrayList<>();
+        BufferedTransaction purge = new BufferedTransaction("group", 3, new RowReader() {
+            @Override
+            public ByteString getValue(ByteString key) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public QueryResult scanRows(Scan scan) {
+                QueryResult page = storedRows.readThrough(new MapReader()).scanRows(scan);
+                fetchedRows.addAll(page.getRowsList());
+                return page;
+            }
+        });
+
+        Scan scan = Scan.newBuilder().setLimit(10).setIsReverse(isReverse).build();
+        for (int pageIndex = 0; pageIndex <= 100; pageIndex++) {
+            purge.scanPage(scan).getRowsList().forEach(row -> purge.deleteRow(Key.fromBytes(row.getKey())));
+        }
+
+        assertThat(purge.getWrites().getMutationsCount()).isEqualTo(1_000);
+        assertThat(fetchedRows.size()).isEqualTo(1_000);
+    }
+
+    @Test
+    void scansBetweenRandomWritesMatchASortedMap() {
+        Random random = new Random(1);
+        for (int trialIndex = 0; trialIndex < 2_000; trialIndex++) {
+            WriteBuffer storedRows = new WriteBuffer();
+            TreeMap<ByteString, Row> model = new TreeMap<>(KeyRanges.KEY_ORDER);
+            for (int index = 0; index < 20; index++) {
+                Mutation put = Mutations.createPut(drawKey(random), ByteString.EMPTY);
+                storedRows.applyMutation(put);
+                model.put(put.getPut().getKey(), put.getPut());
+            }
+            BufferedTransaction actual = new BufferedTransaction("group", 3, storedRows.readThrough(new MapReader()));
+            for (int stepIndex = 0; stepIndex < 60; stepIndex++) {
+                ByteString key = drawKey(random);
+                int kind = random.nextInt(20);
+                if (kind < 3) {
+                    Mutation put = Mutations.createPut(key, ByteString.copyFromUtf8("v" + stepIndex));
+                    actual.applyMutation(put);
+                    model.put(key, put.getPut());
+                } else if (kind < 10) {
+                    actual.applyMutation(Mutations.createDelete(key));
+                    model.remove(key);
+                } else if (kind == 10) {
+                    actual.deleteRange(KeyRanges.createPrefixRange(key));
+                    model.keySet().removeIf(other -> other.startsWith(key));
+                } else {
+                    KeyRange range = KeyRanges.createRange(
+                            random.nextBoolean() ? key : ByteString.EMPTY,
+                            random.nextBoolean() ? drawKey(random) : ByteString.EMPTY);
+                    if (KeyRanges.isEmptyRange(range)) {
+                        continue;
+                    }
+                    Scan scan = Scan.newBuilder()
+                            .setRange(range)
+                            .setLimit(random.nextInt(1, 6))
+                            .setIsReverse(random.nextBoolean())
+                            .build();
+                    assertThat(actual.scanPage(scan).getRowsList())
+                            .isEqualTo((scan.getIsReverse() ? model.descendingMap() : model)
+                                    .values().stream()
+                                            .filter(row -> KeyRanges.containsKey(range, row.getKey()))
+                                            .limit(scan.getLimit())
+                                            .toList());
+                }
+            }
+        }
+    }
+
+    /** Half of the keys are the successor of another. */
+    private static ByteString drawKey(Random random) {
+        return ByteString.copyFrom(new byte[] {(byte) random.nextInt(1, 9), 0}, 0, random.nextInt(1, 3));
     }
 }

@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -164,6 +166,15 @@ public final class AsyncKopraClient implements AutoCloseable {
         return executeForResponse(Watch.createPollRequest(groupId, request), timeout);
     }
 
+    /** Also accepts a response that is still arriving, for up to {@code maxTransferTime} after {@code timeout}. */
+    public CompletableFuture<Response> pollChanges(
+            String groupId, WatchRequest request, Duration timeout, Duration maxTransferTime) {
+        Operation poll = new Operation(Watch.createPollRequest(groupId, request), Deadline.startTimeout(timeout));
+        poll.responseGraceMillis += Longs.constrainToRange(
+                TimeUnit.MILLISECONDS.convert(maxTransferTime), 0, Watch.MAX_TRANSFER_TIME.toMillis());
+        return requireResponse(dispatcher.submitOperation(poll));
+    }
+
     /** An empty {@code fullSites} means the home and its nearest sites. */
     public CompletableFuture<CommitOutcome> setPlacement(
             String groupId, String homeSite, List<String> fullSites, Duration timeout) {
@@ -220,7 +231,11 @@ public final class AsyncKopraClient implements AutoCloseable {
     }
 
     private CompletableFuture<Response> executeForResponse(Request request, Duration timeout) {
-        return dispatcher.submitRequest(request, Deadline.startTimeout(timeout)).thenApply(retryState -> {
+        return requireResponse(dispatcher.submitRequest(request, Deadline.startTimeout(timeout)));
+    }
+
+    private static CompletableFuture<Response> requireResponse(CompletableFuture<RetryState> result) {
+        return result.thenApply(retryState -> {
             Response response = retryState.getResponse();
             if (response.hasError()) {
                 throw new KopraException(response.getError());

@@ -38,7 +38,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Larger requests use their own connection, where they delay neither small requests nor probes. */
-    private static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
+    static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
 
     private final String address;
     private final ChannelFactory channels;

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a group from the cluster at one position, which its first read determines. */
 final class RemoteReader implements RowReader {
+    /** Bounds what a request adds to its read: the group id and a few numbers. */
+    private static final int MAX_ENVELOPE_BYTES = 4 << 10;
+
     private final Function<ReadRequest, Response> blockingRead;
     private ReadRequest nextRead;
     private boolean hasPosition;
@@ -80,8 +83,8 @@ final class RemoteReader implements RowReader {
     }
 
     private List<QueryResult> readResults(List<Query> queries) {
-        Response response =
-                blockingRead.apply(nextRead.toBuilder().addAllQueries(queries).build());
+        ReadRequest read = nextRead.toBuilder().addAllQueries(queries).build();
+        Response response = blockingRead.apply(read);
         if (response.getError().getCode() == ErrorCode.LIMIT_EXCEEDED && queries.size() > 1) {
             // The values exceed MAX_READ_BYTES together.
             List<QueryResult> results = new ArrayList<>(readResults(queries.subList(0, queries.size() / 2)));
@@ -101,6 +104,11 @@ final class RemoteReader implements RowReader {
                             .setPinId(response.getPinId())
                             .build()
                     : ReadMode.requireExactly(position).createRequestBuilder().build();
+        }
+        // A pin belongs to the connection that used it last, and the one for large requests closes when it is idle.
+        if (nextRead.getPinId() != 0
+                && read.getSerializedSize() + MAX_ENVELOPE_BYTES > NodeEndpoint.MAX_SMALL_REQUEST_BYTES) {
+            var unused = blockingRead.apply(nextRead);
         }
         return response.getResultsList();
     }

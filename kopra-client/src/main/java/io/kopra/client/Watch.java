@@ -23,7 +23,7 @@ public final class Watch implements AutoCloseable {
      * A response that is still arriving after its poll's timeout is not discarded, since the next poll would fetch it
      * again. A connection on which nothing arrives is closed within seconds.
      */
-    private static final Duration MAX_TRANSFER_TIME = Duration.ofHours(1);
+    static final Duration MAX_TRANSFER_TIME = Duration.ofHours(1);
 
     private static final Set<ErrorCode> PERMANENT_CODES = Set.of(
             ErrorCode.POSITION_TOO_OLD,

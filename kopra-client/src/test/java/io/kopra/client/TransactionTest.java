@@ -134,6 +134,19 @@ class TransactionTest extends FakeClusterFixture {
     }
 
     @Test
+    void returnsAPinToTheMainConnectionAfterALargeRequest() {
+        List<Key> keys = Collections.nCopies(1_000, Key.fromElements("k".repeat(300)));
+
+        client.runReadOnlyTransaction(GROUP, ReadMode.CURRENT, TIMEOUT, transaction -> transaction.getValues(keys));
+
+        assertThat(home.requests)
+                .extracting(request ->
+                        request.getRead().getPinId() + " " + request.getRead().getQueriesCount() + " "
+                                + request.getRead().getReleasesPin())
+                .containsExactly("0 1000 false", "42 0 false", "42 0 true");
+    }
+
+    @Test
     void refusesToParseAnErasedResultButParsesAnEmptyOne() {
         setHandlers(request -> Response.newBuilder().setPosition(1).build());
         assertThat(commitEmptyWrite(TIMEOUT)

@@ -9,6 +9,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -117,6 +118,20 @@ class WatchTest extends FakeClusterFixture {
 
         waitUntil(() -> watch.getPosition() > 0);
         assertThat(events).startsWith("NO_MAJORITY", "reconnected", "change 1");
+    }
+
+    @Test
+    void pollAcceptsALateResponseWithinItsTransferTime() {
+        waitUntilRoutedTo(home);
+        nodes.forEach(node -> node.responseDelayMillis = 3_000);
+        setHandlers(WatchTest::createNextChange);
+
+        assertThat(client.getAsyncClient()
+                        .pollChanges(
+                                GROUP, WatchRequest.getDefaultInstance(), Duration.ofSeconds(2), Duration.ofHours(1))
+                        .join()
+                        .getPosition())
+                .isEqualTo(1);
     }
 
     private static Response createNextChange(Request request) {

@@ -124,7 +124,8 @@ public final class WatchCommand implements KopraCommand {
                         client.pollChanges(
                                         groupId,
                                         request.setAfterPosition(position).build(),
-                                        timeout)
+                                        timeout,
+                                        Duration.ofNanos(remainingNanos).minus(timeout))
                                 .get(),
                         terminal);
             } catch (ExecutionException e) {

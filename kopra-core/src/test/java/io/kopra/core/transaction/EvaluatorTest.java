@@ -34,6 +34,7 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Call;
+import io.kopra.junit.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -251,6 +252,24 @@ class EvaluatorTest {
                 .allMatch(commit -> Evaluator.isDeleteOnly(createCall(commit)));
         assertThat(List.of(createPut("a", "1"), createSend("", List.of("b")), createProcedureCommit("")))
                 .noneMatch(commit -> Evaluator.isDeleteOnly(createCall(commit)));
+    }
+
+    @Test
+    @KnownBug(name = "repeat_of_writeless_commit_executes_again", failure = "the response to the repeat")
+    void repeatsTheFirstOutcomeOfAGeneratedIdWhoseFirstCopyWroteNothing() {
+        TestGroup group = new TestGroup((transaction, argument) -> {
+            if (transaction.getValue(KEY) != null) {
+                transaction.deleteRow(KEY);
+            }
+            return argument;
+        });
+        CommitRequest.Builder commit = createProcedureCommit("repeat");
+        Response firstResponse = group.submitCall(createCall(commit));
+        group.submitCall(createCall(createPut("key", "later")));
+
+        assertThat(group.submitCall(createCall(commit.setIsResend(true))))
+                .as("the response to the repeat")
+                .isEqualTo(firstResponse);
     }
 
     @Test

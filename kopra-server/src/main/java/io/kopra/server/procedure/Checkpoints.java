@@ -4,6 +4,12 @@ package io.kopra.server.procedure;
 public final class Checkpoints {
     private static final int MIN_CHECKED_ARRAY_LENGTH = 8 << 10;
 
+    /** An array's header, and the reference to it. */
+    private static final int ARRAY_OVERHEAD_BYTES = 20;
+
+    /** Exceeds any heap, and overflows no sum. */
+    private static final double MAX_COUNTED_BYTES = 0x1p44;
+
     private Checkpoints() {}
 
     /** Precedes each backward branch. */
@@ -21,6 +27,21 @@ public final class Checkpoints {
             call.checkLimits((long) length * elementBytes);
         }
         return length;
+    }
+
+    /** Precedes each allocation of several dimensions at once. {@code elementBytes} is that of the last dimension. */
+    public static void checkArrayLengths(int[] lengths, int elementBytes) {
+        double byteCount = elementBytes;
+        for (int index = lengths.length - 1; index >= 0; index--) {
+            if (lengths[index] < 0) {
+                return;
+            }
+            byteCount = Math.min(ARRAY_OVERHEAD_BYTES + lengths[index] * byteCount, MAX_COUNTED_BYTES);
+        }
+        RunningCall call = byteCount < MIN_CHECKED_ARRAY_LENGTH ? null : RunningCall.findCurrentCall();
+        if (call != null) {
+            call.checkLimits((long) byteCount);
+        }
     }
 
     /** Replaces {@link System#exit}. */

@@ -1,6 +1,7 @@
 package io.kopra.server.procedure;
 
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import com.google.common.io.Resources;
@@ -15,11 +16,13 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
@@ -127,7 +130,7 @@ final class InstrumentingClassLoader extends URLClassLoader {
         Set<Label> earlierLabels = new HashSet<>();
         for (CodeElement element : code) {
             if (insertsChecks) {
-                insertCheck(builder, element, earlierLabels);
+                insertCheck(builder, element, earlierLabels, ((CodeAttribute) code).maxLocals());
             }
             switch (element) {
                 case InvokeInstruction call
@@ -167,7 +170,8 @@ final class InstrumentingClassLoader extends URLClassLoader {
                 : constant;
     }
 
-    private static void insertCheck(CodeBuilder builder, CodeElement element, Set<Label> earlierLabels) {
+    private static void insertCheck(
+            CodeBuilder builder, CodeElement element, Set<Label> earlierLabels, int firstFreeSlot) {
         switch (element) {
             case LabelTarget target -> earlierLabels.add(target.label());
             case BranchInstruction branch
@@ -175,18 +179,40 @@ final class InstrumentingClassLoader extends URLClassLoader {
                 builder.invokestatic(CHECKPOINTS, "checkIteration", MTD_void);
             case NewPrimitiveArrayInstruction array -> insertArrayCheck(builder, array.typeKind());
             case NewReferenceArrayInstruction _ -> insertArrayCheck(builder, TypeKind.REFERENCE);
+            case NewMultiArrayInstruction array -> insertMultiArrayCheck(builder, array, firstFreeSlot);
             default -> {}
         }
     }
 
-    private static void insertArrayCheck(CodeBuilder builder, TypeKind elementKind) {
-        int elementBytes = switch (elementKind) {
+    /** Copies the lengths from the operand stack to an array, through local variables that no stack map frame names. */
+    private static void insertMultiArrayCheck(CodeBuilder builder, NewMultiArrayInstruction array, int firstFreeSlot) {
+        ClassDesc elementType = array.arrayType().asSymbol();
+        for (int index = array.dimensions() - 1; index >= 0; index--) {
+            builder.istore(firstFreeSlot + index);
+            elementType = elementType.componentType();
+        }
+        builder.loadConstant(array.dimensions()).newarray(TypeKind.INT);
+        for (int index = 0; index < array.dimensions(); index++) {
+            builder.dup().loadConstant(index).iload(firstFreeSlot + index).iastore();
+        }
+        builder.loadConstant(getElementBytes(TypeKind.from(elementType)))
+                .invokestatic(CHECKPOINTS, "checkArrayLengths", MethodTypeDesc.of(CD_void, CD_int.arrayType(), CD_int));
+        for (int index = 0; index < array.dimensions(); index++) {
+            builder.iload(firstFreeSlot + index);
+        }
+    }
+
+    private static int getElementBytes(TypeKind elementKind) {
+        return switch (elementKind) {
             case BOOLEAN, BYTE, VOID -> Byte.BYTES;
             case CHAR, SHORT -> Short.BYTES;
             case INT, FLOAT, REFERENCE -> Integer.BYTES;
             case LONG, DOUBLE -> Long.BYTES;
         };
-        builder.loadConstant(elementBytes)
+    }
+
+    private static void insertArrayCheck(CodeBuilder builder, TypeKind elementKind) {
+        builder.loadConstant(getElementBytes(elementKind))
                 .invokestatic(CHECKPOINTS, "checkArrayLength", MethodTypeDesc.of(CD_int, CD_int, CD_int));
     }
 }

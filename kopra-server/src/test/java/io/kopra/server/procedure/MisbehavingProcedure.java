@@ -79,6 +79,8 @@ public final class MisbehavingProcedure implements Procedure {
             case "halt-by-reflection" ->
                 Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 9);
             case "allocate-array" -> retained.add(new long[1 << 30]);
+            case "allocate-matrix" -> retained.add(new int[4096][4096]);
+            case "allocate-empty-rows" -> retained.add(new long[2048][2048][0][]);
             case "allocate-in-library" -> retained.add(ByteBuffer.allocate(1 << 30));
             case "allocate-repeatedly" -> {
                 while (true) {

@@ -149,7 +149,14 @@ class SupervisedProcedureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"allocate-array", "allocate-repeatedly", "allocate-garbage"})
+    @ValueSource(
+            strings = {
+                "allocate-array",
+                "allocate-matrix",
+                "allocate-empty-rows",
+                "allocate-repeatedly",
+                "allocate-garbage"
+            })
     void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {
         assertThatThrownBy(() -> executeCall(action, false)).isInstanceOf(IsolationRequiredException.class);
         assertThat(LIMITS.addAllocatedBytes(0)).isTrue();

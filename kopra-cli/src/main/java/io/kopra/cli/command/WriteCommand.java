@@ -42,7 +42,7 @@ abstract class WriteCommand implements KopraCommand {
             names = "--transaction-id",
             paramLabel = "ID",
             description =
-                    "Any text, or the id of an earlier write. A write that repeats an id returns the first result.")
+                    "Any text, or the id of a write whose outcome is unknown. A write that repeats such an id returns the first result.")
     @Nullable
     String transactionId;
 

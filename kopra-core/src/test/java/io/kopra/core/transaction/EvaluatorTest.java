@@ -273,6 +273,15 @@ class EvaluatorTest {
     }
 
     @Test
+    void procedureThatWritesNothingTakesNoPosition() {
+        TestGroup group = new TestGroup((_, argument) -> argument);
+        long position = group.submitCall(createCall(createPut("key", "value"))).getPosition();
+
+        assertThat(group.submitCall(createCall(createProcedureCommit("read"))).getPosition())
+                .isEqualTo(position);
+    }
+
+    @Test
     void repeatsTheFirstOutcomeOfANamedIdWhoseFirstCopyWroteNothing() {
         for (String firstOutcome : List.of("refuse", "fail", "return")) {
             TestGroup group = new TestGroup((transaction, argument) -> {

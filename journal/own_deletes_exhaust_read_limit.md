@@ -1,0 +1,18 @@
+# own_deletes_exhaust_read_limit
+
+**Found by** an independent model testing the clients and procedures.
+
+**Symptom.** A procedure that repeated "scan 100 rows, delete them" over 4,000 rows of 1 KB got `LIMIT_EXCEEDED` for reading 64 MiB, and its message became a dead letter.
+
+**Cause.** A scan skips the ranges that its transaction has deleted, but fetched each singly deleted row again. The limit counts fetched rows, so both the count and the work were quadratic. A client's transaction fetched them again over the network.
+
+**Fix.** Before a scan, `BufferedTransaction` takes the range of the previous page up to its first unwritten row. The transaction has replaced every stored row in it, which no later write undoes. Those ranges are a second overlay, below the writes.
+
+| Rejected | Why |
+|---|---|
+| Count only the rows that the procedure sees | The fetching stays quadratic, and a timeout replaces the refusal |
+| Remember that a range is empty, and narrow the scan | Each put must invalidate it, and a mistake there is a wrong answer |
+
+**Cost.** A transaction keeps its last page. A scan still steps over the earlier deletes in memory. Deleted rows behind a row that the loop keeps are fetched again, so such a loop should continue after its last key.
+
+**Tests.** `BufferedTransactionTest.readsEachRowOnceIfItDeletesEachPageAndScansAgain` fails without the fix. `scansBetweenRandomWritesMatchASortedMap` checks the ranges' bounds. The procedure now commits on real processes.

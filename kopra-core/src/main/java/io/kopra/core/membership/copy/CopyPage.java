@@ -79,11 +79,11 @@ final class CopyPage {
             return findSource(header -> !header.getLacksRows() && header.getCommitPosition() >= minPosition);
         }
 
-        int findLatestRows() {
+        int findLatestRows(long minPosition) {
             return findRows(Arrays.stream(headers)
                     .filter(header -> !header.getLacksRows())
                     .mapToLong(GroupHeader::getCommitPosition)
-                    .reduce(1, Math::max));
+                    .reduce(minPosition, Math::max));
         }
 
         /**
@@ -214,6 +214,10 @@ final class CopyPage {
         }
     }
 
+    boolean isReleased() {
+        return isReleased;
+    }
+
     Replica getReplica(String groupId) {
         return Objects.requireNonNull(groups.get(groupId)).getReplica();
     }
@@ -240,7 +244,10 @@ final class CopyPage {
                 if (mustGiveUpRows(group)) {
                     pulledGroup.setLostState(localVoter.applyJump(replica, replica.getState()));
                 }
-                if (topology.getShardMap().getShards(replica.getShard()).getIsRecovering()) {
+                if (needsReplay(group)) {
+                    pulledGroup.setBasePosition(group.headers[index].getCommitPosition());
+                }
+                if (isRecovering(replica)) {
                     group.findChosenState(index).ifPresent(pulledGroup::setChosenState);
                 }
                 pulled.add(pulledGroup.build());
@@ -293,6 +300,9 @@ final class CopyPage {
         if (!lacksRows(group)) {
             return findHigherLog(group);
         }
+        if (needsReplay(group)) {
+            return group.findLatestRows(group.getStablePosition());
+        }
         long minPosition =
                 Math.max(group.getStablePosition(), group.getReplica().getCommitPosition());
         int index = group.findRows(minPosition);
@@ -300,7 +310,23 @@ final class CopyPage {
             return index;
         }
         index = findHigherLog(group);
-        return index == NO_SOURCE && group.isLost ? group.findLatestRows() : index;
+        return index == NO_SOURCE && group.isLost ? group.findLatestRows(1) : index;
+    }
+
+    /**
+     * Returns whether the replica has committed more entries than any listed rows include. Their sources may be unable to
+     * catch up before this node votes, so it needs an {@link EntryReplay}.
+     */
+    private boolean needsReplay(Group group) {
+        Replica replica = group.getReplica();
+        return !group.isFallback
+                && !isRecovering(replica)
+                && lacksRows(group)
+                && group.findRows(replica.getCommitPosition()) == NO_SOURCE;
+    }
+
+    private boolean isRecovering(Replica replica) {
+        return topology.getShardMap().getShards(replica.getShard()).getIsRecovering();
     }
 
     private static int findHigherLog(Group group) {

@@ -93,6 +93,7 @@ final class CopyStream implements AutoCloseable {
         private final ReplicaImage image;
         private final GroupHeader header;
         private final boolean isSkipping;
+        private final boolean isAtBasePosition;
         private long commitPosition;
         private @Nullable ByteString nextRowKey;
         private boolean isStarted;
@@ -104,8 +105,9 @@ final class CopyStream implements AutoCloseable {
             header = image.getHeader();
             isSkipping = receiver.getCommitPosition() < header.getStablePosition();
             commitPosition = Math.max(receiver.getCommitPosition(), header.getStablePosition());
-            boolean hasUsableRows =
-                    !header.getLacksRows() && (header.getCommitPosition() >= commitPosition || receiver.hasLostState());
+            isAtBasePosition = receiver.hasBasePosition() && receiver.getBasePosition() == header.getCommitPosition();
+            boolean hasUsableRows = !header.getLacksRows()
+                    && (header.getCommitPosition() >= commitPosition || receiver.hasLostState() || isAtBasePosition);
             if (receiver.getRequestsRows() && hasUsableRows && (isSkipping || !receiver.getHasRows())) {
                 nextRowKey = ByteString.EMPTY;
             }
@@ -164,7 +166,7 @@ final class CopyStream implements AutoCloseable {
             SnapshotChunks.Rows rows = SnapshotChunks.readRows(image.getRows(snapshot), startKey, maxBytes);
             record.addSnapshotEffects(rows.effects());
             nextRowKey = rows.nextKey();
-            if (nextRowKey.isEmpty()) {
+            if (nextRowKey.isEmpty() && !isAtBasePosition) {
                 record.setInstalledState(header.getState());
                 if (header.getCommitPosition() < commitPosition) {
                     // Other members have decided by the latest placement whether they hold rows.

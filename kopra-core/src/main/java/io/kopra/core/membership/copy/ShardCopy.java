@@ -12,6 +12,7 @@ import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.PullGroups;
+import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.ReplicaCache;
@@ -273,7 +274,11 @@ final class ShardCopy {
             requestId = copier.createRequestId();
             sourceId = next.source().getMemberId();
             receiver = new ChunkReceiver(
-                    runtime, batches, copier.getChunkBudgets(), next.groups(), new PullListener(current));
+                    runtime,
+                    batches,
+                    copier.getChunkBudgets(),
+                    next.groups(),
+                    new PullListener(current, next.groups()));
             copier.getStreamSourceIds().add(sourceId);
             receiver.requestChunks();
         } else if (next != null || !current.canFinish()) {
@@ -298,9 +303,12 @@ final class ShardCopy {
 
     private final class PullListener implements ChunkReceiver.Listener {
         private final CopyPage pulledPage;
+        private final EntryReplay replay;
 
-        PullListener(CopyPage pulledPage) {
+        PullListener(CopyPage pulledPage, List<PulledGroup> groups) {
             this.pulledPage = pulledPage;
+            replay = new EntryReplay(
+                    runtime, batches, replicaLog, copier.getChunkBudgets().decoded(), pulledPage, groups);
         }
 
         @Override
@@ -312,6 +320,7 @@ final class ShardCopy {
         public void applyChunk(TransferChunk chunk) {
             runtime.events().countEvents(EventCounts.Event.COPIED_BYTES, chunk.sizeBytes());
             replicaLog.logTransfer(chunk, pulledPage::getReplica);
+            replay.recordChunk(chunk);
         }
 
         /** A node that resyncs does not vote meanwhile, so it takes no tokens. */
@@ -329,7 +338,15 @@ final class ShardCopy {
         @Override
         public void finishStream() {
             closeStream();
-            continuePage(pulledPage);
+            continueReplay();
+        }
+
+        private void continueReplay() {
+            if (replay.isFinished()) {
+                continuePage(pulledPage);
+            } else {
+                replay.replayNextEntries(() -> runUnlessBacklogged(this::continueReplay));
+            }
         }
     }
 

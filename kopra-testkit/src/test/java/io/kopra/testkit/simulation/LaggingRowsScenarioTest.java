@@ -1,0 +1,156 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Shards;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.workload.Action;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * C loses its disk while the system shard moves within site A. The joining member has committed entries that no remaining
+ * rows include, and no source can catch up before that member votes.
+ */
+class LaggingRowsScenarioTest {
+    /** The rows and the entries each take several chunks. */
+    private static final int WRITE_COUNT = 12;
+
+    private static final int PADDING_BYTES = 50_000;
+
+    private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(1, 1, 1));
+    private String groupId = "";
+
+    @BeforeEach
+    void startCluster() {
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        groupId = ScriptedCluster.listGroupIds(100).stream()
+                .filter(id -> Shards.computeShard(id, getLatestMap().getShardsCount())
+                        == ShardRecords.computeSystemShard(getLatestMap()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void joinFinishesIfTheFormerVoterIsAPromotedWitnessWithoutRows() {
+        Runnable deliverMessages =
+                script.dropMessages(sent -> sent.body().groupId().equals(groupId)
+                        && (sent.receiverSite() == B || sent.message().hasSnapshotChunk()));
+        commitPlacement("b", "c");
+        commitWrites();
+        commitPlacement("a", "b", "c");
+        script.runFor(LEASE_NANOS);
+        Runnable deliverCopies = dropCopyReplies(C);
+        startMoveOfSystemShard();
+
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runFor(LEASE_NANOS);
+        deliverMessages.run();
+        deliverCopies.run();
+
+        assertRecovery(WRITE_COUNT);
+    }
+
+    /** Unless {@code stepCount} is 0, the joining member is killed that many steps after it has the former voter's rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 20})
+    void joinFinishesIfTheLatestRowsAreLostDuringTheirCopy(int stepCount) {
+        commitPlacement("a", "c");
+        commitWrites();
+        script.runFor(LEASE_NANOS);
+        Runnable deliverCopiesOfA = dropCopyReplies(A);
+        Runnable deliverCopiesOfC = dropCopyReplies(C);
+        Machine spare = startMoveOfSystemShard();
+        script.runFor(LEASE_NANOS);
+        commitWrites();
+        script.runFor(LEASE_NANOS);
+        deliverCopiesOfC.run();
+        script.runUntil(() -> getCopiedBytes(spare) > (WRITE_COUNT + 1) * PADDING_BYTES);
+
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runFor(LEASE_NANOS);
+        deliverCopiesOfA.run();
+        if (stepCount > 0) {
+            long copiedBytes = getCopiedBytes(spare);
+            script.runUntil(() -> getCopiedBytes(spare) > copiedBytes + WRITE_COUNT * PADDING_BYTES);
+            spare.interruptAfterSteps(
+                    stepCount,
+                    () -> script.cluster.getScheduler().scheduleAfter(LEASE_NANOS / 10, spare.killProcess()));
+        }
+
+        assertRecovery(2 * WRITE_COUNT);
+    }
+
+    private void assertRecovery(int expectedCount) {
+        script.awaitSettledMembers();
+        assertThat(script.readCount(groupId, A)).isEqualTo(expectedCount);
+        script.auditCluster();
+    }
+
+    private static long getCopiedBytes(Machine machine) {
+        return machine.sumCounters().getOrDefault("copied_bytes", 0L);
+    }
+
+    private void commitPlacement(String... fullSites) {
+        SetPlacement.Builder placement =
+                SetPlacement.newBuilder().setHomeSite("c").addAllFullSites(List.of(fullSites));
+        script.awaitSuccesses(List.of(script.execute(
+                C,
+                script.createRequest(groupId)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .setSetPlacement(placement))
+                        .build())));
+    }
+
+    private void commitWrites() {
+        for (int index = 0; index < WRITE_COUNT; index++) {
+            Action action = script.testbed.registry().createAction(null, List.of(), List.of(), PADDING_BYTES, 0);
+            script.awaitSuccesses(List.of(script.execute(C, script.createWrite(groupId, action))));
+        }
+    }
+
+    private Runnable dropCopyReplies(int senderSite) {
+        return script.addRule(transmission -> {
+            if (transmission.getSender().getSite() == senderSite
+                    && transmission.getFrame().getNodeMessagesList().stream()
+                            .anyMatch(message -> message.getMembership().hasCopyReply())) {
+                transmission.dropFrame();
+            }
+        });
+    }
+
+    /** Returns the machine that replaces A. */
+    private Machine startMoveOfSystemShard() {
+        script.cluster.markRetiring(script.getMachine(A));
+        Machine spare = script.cluster.addMachine(A);
+        Replacement.Builder replacement = Replacement.newBuilder()
+                .setNodeName("a1")
+                .setNewNodeName(spare.getName())
+                .setNewAddress(spare.createMember().getAddress());
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setReplace(replacement)))
+                .isNull();
+        script.runUntil(() -> ShardRecords.getSystemShard(getLatestMap()).getJoinsCount() > 0);
+        script.runFor(LEASE_NANOS / 10);
+        return spare;
+    }
+
+    private ShardMap getLatestMap() {
+        return script.cluster.getMembership().getLatestMap();
+    }
+}

@@ -386,7 +386,7 @@ final class RunningNode implements Membership.Host {
         Replica cached = replicas.findReplica(message.groupId());
         if (cached != null) {
             handleIfFromVoter(cached, sender, message);
-        } else if (!replicas.isBacklogged()) {
+        } else if (!replicas.isBacklogged() || ShardRecords.isSystemGroup(message.groupId())) {
             int incarnation = peerRecords.getIncarnation(sender.memberId());
             var _ = replicas.tryWithReplica(message.groupId(), message.getPayloadBytes(), replica -> {
                 // A sender that restarted during the load may already hold a grant that excludes its earlier messages.

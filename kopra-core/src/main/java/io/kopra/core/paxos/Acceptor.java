@@ -145,7 +145,7 @@ public final class Acceptor {
         if (accept.getPayloadBytes() < HeapTails.LARGE_TAIL_BYTES || replacesLargeTail) {
             return true;
         }
-        if (!batchFollower.getTails().canAcceptLargeEntries() && runtime.getNowNanos() < nextForcedAcceptNanos) {
+        if (!batchFollower.getTails().canAcceptLargeEntries(replica) && runtime.getNowNanos() < nextForcedAcceptNanos) {
             return false;
         }
         nextForcedAcceptNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();

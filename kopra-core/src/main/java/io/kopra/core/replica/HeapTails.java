@@ -49,8 +49,8 @@ public final class HeapTails {
     }
 
     /** The limit leaves one leader its whole budget, and is above the size from which idle tails are evicted. */
-    public boolean canAcceptLargeEntries() {
-        return otherBytes < maxBytes + maxBytes / 2;
+    public boolean canAcceptLargeEntries(Replica replica) {
+        return otherBytes < maxBytes + maxBytes / 2 || ShardRecords.isSystemGroup(replica.getGroupId());
     }
 
     boolean canLoadTail() {

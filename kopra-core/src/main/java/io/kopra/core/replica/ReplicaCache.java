@@ -3,6 +3,7 @@ package io.kopra.core.replica;
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.CacheLines;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
@@ -149,10 +150,14 @@ public final class ReplicaCache {
         loadingGroups.computeIfAbsent(groupId, this::startLoad).add(action);
     }
 
-    /** Like {@link #withReplica}, for an action that keeps a message or a call. Returns false if too many bytes already wait. */
+    /**
+     * Like {@link #withReplica}, for an action that keeps a message or a call. Returns false if too many bytes already wait, except
+     * for the system group, whose load waits for no other.
+     */
     public boolean tryWithReplica(String groupId, long payloadBytes, Consumer<Replica> action) {
         if (payloadBytes >= HeapTails.LARGE_TAIL_BYTES
-                && waitingPayloadBytes >= runtime.settings().capacity().getTransferBytes()) {
+                && waitingPayloadBytes >= runtime.settings().capacity().getTransferBytes()
+                && !ShardRecords.isSystemGroup(groupId)) {
             return false;
         }
         waitingPayloadBytes += payloadBytes;

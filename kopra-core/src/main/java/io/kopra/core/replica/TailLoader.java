@@ -2,6 +2,7 @@ package io.kopra.core.replica;
 
 import io.kopra.api.Limits;
 import io.kopra.core.cluster.ReplyQueue;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.function.BooleanSupplier;
@@ -23,6 +24,11 @@ final class TailLoader {
 
     /** Completes a replica that is not cached yet. {@code onLoaded} must cache it. */
     void loadTail(Replica replica, Runnable onLoaded) {
+        // While a position jump is pending, no tail on the heap can commit before the shard map does.
+        if (ShardRecords.isSystemGroup(replica.getGroupId())) {
+            readTail(replica, onLoaded);
+            return;
+        }
         long maxTailBytes = replica.storedEntries.mayHaveLargeEntry(replica.commitPosition + 1, replica.lastPosition)
                 ? ReplyQueue.LARGE_ITEM_BYTES
                 : Math.min(
@@ -30,15 +36,19 @@ final class TailLoader {
                         (replica.lastPosition - replica.commitPosition) * Limits.MAX_VALUE_BYTES);
         budget.reserveBytes(
                 maxTailBytes,
-                reservation -> awaitHeapSpace(() -> runtime.queryStore(
-                        snapshot -> {
-                            ReplicaCodec.loadTail(snapshot, replica);
-                            return replica;
-                        },
-                        _ -> {
-                            onLoaded.run();
-                            reservation.releaseBytes();
-                        })));
+                reservation -> awaitHeapSpace(() -> readTail(replica, () -> {
+                    onLoaded.run();
+                    reservation.releaseBytes();
+                })));
+    }
+
+    private void readTail(Replica replica, Runnable onLoaded) {
+        runtime.queryStore(
+                snapshot -> {
+                    ReplicaCodec.loadTail(snapshot, replica);
+                    return replica;
+                },
+                _ -> onLoaded.run());
     }
 
     /** No tail commits until the disk is verified, and only large tails are evicted for their size. */

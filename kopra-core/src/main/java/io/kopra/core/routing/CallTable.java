@@ -20,6 +20,8 @@ public final class CallTable {
     /** After this many routings, the client's backoff takes over. That breaks a duel of two candidates. */
     static final int MAX_RETRIES = 3;
 
+    private static final int SYSTEM_RESERVE_DIVISOR = 8;
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final ReplicaCache replicas;
@@ -28,6 +30,9 @@ public final class CallTable {
     private final IndexedSet<PendingCall> calls = new IndexedSet<>();
     private List<PendingCall> blockedCalls = new ArrayList<>();
     private long byteCount;
+
+    /** The part of {@link #byteCount} that is for the system group. */
+    private long systemByteCount;
 
     public CallTable(NodeRuntime runtime, Topology topology, ReplicaCache replicas, Consumer<PendingCall> router) {
         this.runtime = runtime;
@@ -41,17 +46,30 @@ public final class CallTable {
         PendingCall pending = new PendingCall(this, call, shard, origin, onResponse);
         calls.addElement(pending);
         byteCount += pending.getHeapBytes();
+        systemByteCount += pending.isForSystemGroup() ? pending.getHeapBytes() : 0;
         runtime.countEvent(EventCounts.Event.REQUESTS);
-        // Deliveries may be delayed, so they leave a quarter of the bytes to clients.
-        long maxBytes = runtime.settings().capacity().maxBufferedBytes();
-        if ((calls.getSize() > 1 && byteCount > (call.hasDelivery() ? maxBytes / 4 * 3 : maxBytes))
-                || replicas.isBacklogged()) {
+        if (exceedsLimits(pending)) {
             runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
             pending.refuseForNodeOverload("Node %s has %d pending requests"
                     .formatted(runtime.settings().nodeName(), calls.getSize()));
         } else {
             routeCall(pending);
         }
+    }
+
+    /**
+     * {@code pending} is already counted. The system group has a reserve beyond the limit, because the calls that fill the table may
+     * wait for a position jump, which a write of that group commits. The reserve is bounded, since admins can read that group.
+     */
+    private boolean exceedsLimits(PendingCall pending) {
+        long maxBytes = runtime.settings().capacity().maxBufferedBytes();
+        if (pending.isForSystemGroup()
+                && systemByteCount - pending.getHeapBytes() < maxBytes / SYSTEM_RESERVE_DIVISOR) {
+            return false;
+        }
+        // Deliveries may be delayed, so they leave a quarter of the bytes to clients.
+        return (calls.getSize() > 1 && byteCount > (pending.getCall().hasDelivery() ? maxBytes / 4 * 3 : maxBytes))
+                || replicas.isBacklogged();
     }
 
     public SlowRequests getSlowRequests() {
@@ -97,6 +115,7 @@ public final class CallTable {
     void removeCall(PendingCall call) {
         calls.removeElement(call);
         byteCount -= call.getHeapBytes();
+        systemByteCount -= call.isForSystemGroup() ? call.getHeapBytes() : 0;
     }
 
     /** Called once per tick. */

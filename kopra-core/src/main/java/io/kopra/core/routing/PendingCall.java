@@ -4,6 +4,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.runtime.IndexedSet;
@@ -24,6 +25,7 @@ public final class PendingCall extends IndexedSet.Element {
     // Copies, so that a response after a round trip does not read the request again.
     private final long requestId;
     private final long heapBytes;
+    private final boolean isForSystemGroup;
 
     private final StageTimer timer;
     private boolean mayTakeEffect;
@@ -57,6 +59,7 @@ public final class PendingCall extends IndexedSet.Element {
         this.shard = shard;
         this.requestId = call.getRequest().getRequestId();
         this.heapBytes = OVERHEAD_BYTES + call.getSerializedSize() + call.getExpansionBytes();
+        this.isForSystemGroup = ShardRecords.isSystemGroup(call.getRequest().getGroupId());
         this.timer = new StageTimer(table.getNowNanos());
         this.origin = origin;
         this.onResponse = onResponse;
@@ -72,6 +75,10 @@ public final class PendingCall extends IndexedSet.Element {
 
     long getHeapBytes() {
         return heapBytes;
+    }
+
+    boolean isForSystemGroup() {
+        return isForSystemGroup;
     }
 
     public int getShard() {

@@ -15,6 +15,7 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.environment.ThreadClock;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.runtime.NodeRuntime;
@@ -45,12 +46,7 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
     void loadsTailsUpToTheBudgetAndThenOneInEachSettleInterval() {
         TailLoader loader = new TailLoader(runtime, tails, () -> true);
         for (int index = 0; index < 100; index++) {
-            Replica replica = ReplicaCodec.decodeReplica(
-                    GroupHeader.newBuilder().setLastPosition(1).build(), "g" + index, 0, 0);
-            loader.loadTail(replica, () -> {
-                tails.updateReplica(replica);
-                loadedReplicas.add(replica);
-            });
+            startLoad(loader, "g" + index);
         }
         assertThat(jobs).hasSize(1);
         advanceTime(0);
@@ -63,6 +59,56 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
         loadedReplicas.forEach(tails::removeReplica);
         advanceTime(runtime.intervals().getLingerNanos());
         assertThat(loadedReplicas).hasSize(7);
+    }
+
+    @Test
+    void loadsTheSystemGroupsTailBeforeTheQueuedTails() {
+        TailLoader loader = new TailLoader(runtime, tails, () -> true);
+        for (int index = 0; index < 100; index++) {
+            startLoad(loader, "g" + index);
+        }
+        advanceTime(0);
+
+        Replica systemReplica = startLoad(loader, ShardRecords.SYSTEM_GROUP_ID);
+        advanceTime(0);
+
+        assertThat(loadedReplicas).hasSize(4).endsWith(systemReplica);
+    }
+
+    @Test
+    void loadedTailsBlockLargeAcceptsExceptForTheSystemGroup() {
+        TailLoader loader = new TailLoader(runtime, tails, () -> true);
+        Replica systemReplica = startLoad(loader, ShardRecords.SYSTEM_GROUP_ID);
+        for (int index = 0; index < 4; index++) {
+            startLoad(loader, "g" + index);
+            advanceTime(runtime.intervals().getSettleNanos());
+        }
+
+        assertThat(tails.canAcceptLargeEntries(loadedReplicas.getLast())).isFalse();
+        assertThat(tails.canAcceptLargeEntries(systemReplica)).isTrue();
+    }
+
+    @Test
+    void payloadsThatAwaitLoadsDoNotBlockTheSystemGroup() {
+        TestVoter voter = new TestVoter();
+        ReplicaCache replicas = new ReplicaCache(runtime, voter.topology, voter.batches, voter.createEmptyState(), 1);
+        assertThat(replicas.tryWithReplica("g0", capacity.getTransferBytes(), _ -> {}))
+                .isTrue();
+
+        assertThat(replicas.tryWithReplica("g1", HeapTails.LARGE_TAIL_BYTES, _ -> {}))
+                .isFalse();
+        assertThat(replicas.tryWithReplica(ShardRecords.SYSTEM_GROUP_ID, HeapTails.LARGE_TAIL_BYTES, _ -> {}))
+                .isTrue();
+    }
+
+    private Replica startLoad(TailLoader loader, String groupId) {
+        Replica replica = ReplicaCodec.decodeReplica(
+                GroupHeader.newBuilder().setLastPosition(1).build(), groupId, 0, 0);
+        loader.loadTail(replica, () -> {
+            tails.updateReplica(replica);
+            loadedReplicas.add(replica);
+        });
+        return replica;
     }
 
     private void advanceTime(long durationNanos) {

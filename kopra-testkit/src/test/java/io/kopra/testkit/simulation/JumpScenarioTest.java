@@ -552,6 +552,48 @@ class JumpScenarioTest {
         script.commitWrite(A);
     }
 
+    /** The first change gives the system group a placement, so that its witnesses forward their reads. */
+    @Test
+    void jumpCommitsWhileBlockedCallsFillEveryNode() {
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+                .isNull();
+        script.runFor(2 * LEASE_NANOS);
+        // The checker has no model of the system group's rows.
+        script.cluster.removeObserver(script.testbed.checker());
+        Runnable passMap = script.dropMessages(sent -> sent.body().groupId().equals(ShardRecords.SYSTEM_GROUP_ID));
+        ALL_SITES.forEach(site -> script.getMachine(site).cutPower().run());
+        script.runUntil(() -> ALL_SITES.stream().allMatch(this::isRunning));
+        script.runFor(2 * LEASE_NANOS);
+        PendingResponse blockedWrite = script.submit(A, script.createWrite(GROUP_ID));
+        ALL_SITES.forEach(site -> submitReadsUntilOverloaded(site, GROUP_ID));
+        assertThat(blockedWrite.isAnswered()).isFalse();
+
+        List<PendingResponse> mapReads = ALL_SITES.stream()
+                .map(site -> script.submit(site, script.createRead(ShardRecords.SYSTEM_GROUP_ID)))
+                .toList();
+        script.runFor(ROUND_TRIP_NANOS);
+        passMap.run();
+
+        assertThat(blockedWrite.awaitResponse().getError().getMessage()).isEmpty();
+        script.awaitSuccesses(mapReads);
+    }
+
+    @Test
+    void pendingReadsOfTheSystemGroupAreBounded() {
+        script.cluster.removeObserver(script.testbed.checker());
+        script.dropMessages(sent -> sent.body().groupId().equals(ShardRecords.SYSTEM_GROUP_ID));
+
+        submitReadsUntilOverloaded(A, ShardRecords.SYSTEM_GROUP_ID);
+    }
+
+    /** A read counts as over 256 bytes, so these exceed the node's limit of 1 MiB. */
+    private void submitReadsUntilOverloaded(int site, String groupId) {
+        List<PendingResponse> reads = IntStream.range(0, 4_096)
+                .mapToObj(_ -> script.submit(site, script.createRead(groupId)))
+                .toList();
+        assertThat(reads.getLast().awaitResponse().getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
     private Response readSnapshotInIsolation(int site) {
         script.isolateSites(site);
         script.runFor(2 * LEASE_NANOS);

@@ -8,7 +8,9 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.Placement;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
@@ -128,6 +130,14 @@ public final class WatchService {
         long deletionPosition = offset + replica.getState().getLastDeletion().getLogPosition();
         if (!request.getIsPositionsOnly() && Math.max(afterPosition, offset) + 1 < deletionPosition) {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
+            return;
+        }
+        Placement placement = replica.getPlacement();
+        if (afterPosition == position
+                && Placements.isAssigned(placement)
+                && !Placements.isRowSite(placement, topology.getSite())) {
+            // The replica has committed this site's demotion since the call was routed, so it may get no further entry.
+            call.routeAgain();
             return;
         }
         long deadlineNanos = call.getOrigin().deadlineNanos();

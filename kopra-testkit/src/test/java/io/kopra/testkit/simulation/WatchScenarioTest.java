@@ -14,6 +14,7 @@ import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.SetPlacement;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which a watch at a witness could miss a change, or wait although it can no longer see changes. */
@@ -135,6 +137,66 @@ class WatchScenarioTest {
 
         assertThat(response.getChangesList()).isEmpty();
         assertThat(response.getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void watchThatStartsDuringItsSitesDemotionSeesTheNextCommit(boolean isPositionsOnly) {
+        // C keeps its rows until D has installed them.
+        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == D);
+        PendingResponse watch = submitWatch(C, GROUP_ID, commitPlacementWithoutC(GROUP_ID), isPositionsOnly);
+        script.runFor(LEASE_NANOS / 2);
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+
+        // The leader need not send a witness any entry.
+        script.dropMessages(sent -> sent.receiverSite() == C);
+        long position = script.commitWrite(A);
+        script.runFor(LEASE_NANOS / 2);
+
+        assertThat(watch.isAnswered()).isTrue();
+        assertThat(watch.awaitResponse().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(position);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"g, false", "g, true", "new, false", "new, true"})
+    void watchAtASiteThatMissedThePlacementSeesTheCommit(String groupId, boolean isPositionsOnly) {
+        Runnable heal = script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+        long position = commitPlacementWithoutC(groupId);
+        script.runFor(4 * LEASE_NANOS);
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        PendingResponse watch = submitWatch(C, groupId, position - 1, isPositionsOnly);
+
+        assertThat(script.awaitSuccesses(List.of(watch)).getFirst().getPosition())
+                .isEqualTo(position);
+    }
+
+    private long commitPlacementWithoutC(String groupId) {
+        Request request = script.createRequest(groupId)
+                .setCommit(script.testbed
+                        .client()
+                        .createCommit(script.testbed.registry().allocateId())
+                        .setSetPlacement(
+                                SetPlacement.newBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "d"))))
+                .build();
+        return script.awaitSuccesses(List.of(script.execute(A, request)))
+                .getFirst()
+                .getPosition();
+    }
+
+    private PendingResponse submitWatch(int site, String groupId, long afterPosition, boolean isPositionsOnly) {
+        return script.submit(
+                site,
+                script.createRequest(groupId)
+                        .setWatch(WatchRequest.newBuilder()
+                                .setAfterPosition(afterPosition)
+                                .setIsPositionsOnly(isPositionsOnly))
+                        .build());
     }
 
     private PendingResponse startWatch(int site) {

@@ -10,6 +10,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -56,7 +57,7 @@ final class ResponseChecker {
         consensus.announcePosition(response.getPosition(), source);
         switch (request.getOperationCase()) {
             case READ -> checkRead(request.getRead(), floorPosition, response, source);
-            case WATCH -> checkWatch(request.getWatch().getAfterPosition(), response, source);
+            case WATCH -> checkWatch(request.getWatch(), response, source);
             default -> checkAcknowledgement(request.getCommit(), floorPosition, response);
         }
     }
@@ -97,11 +98,17 @@ final class ResponseChecker {
         }
     }
 
-    private void checkWatch(long afterPosition, Response response, String source) {
+    private void checkWatch(WatchRequest watch, Response response, String source) {
+        long afterPosition = watch.getAfterPosition();
         List<Change> expectedChanges = new ArrayList<>();
         for (long position = afterPosition + 1; position <= response.getPosition(); position++) {
             List<Mutation> mutations = history.getVersion(position).mutations();
-            if (!mutations.isEmpty()) {
+            if (watch.getIsPositionsOnly()) {
+                if (position == response.getPosition()) {
+                    expectedChanges.add(
+                            Change.newBuilder().setPosition(position).build());
+                }
+            } else if (!mutations.isEmpty()) {
                 expectedChanges.add(Change.newBuilder()
                         .setPosition(position)
                         .addAllMutations(mutations)

@@ -68,6 +68,10 @@ public final class ScanCommand implements KopraCommand {
             return range;
         }
         ByteString start = KeyRanges.computeSuccessor(encoding.parseBytes(afterKey));
+        if (!KeyRanges.isBeforeEnd(start, range.getEnd())) {
+            // An empty range is valid, but one whose start is above its end is not.
+            return KeyRanges.createRange(range.getEnd(), range.getEnd());
+        }
         return KeyRanges.compareKeys(start, range.getStart()) > 0
                 ? KeyRanges.createRange(start, range.getEnd())
                 : range;

@@ -196,6 +196,9 @@ class SingleSiteTest {
         assertThat(client.runText("scan", "scan", "--prefix", "a", "--after", "a1")
                         .text())
                 .isEqualTo("a2\tv\na3\tv\n");
+        assertThat(client.runJson("scan", "scan", "--prefix", "a", "--after", "b")
+                        .text())
+                .isEqualTo("{\"position\":" + position + ",\"rows\":[],\"has_more\":false}\n");
         assertThat(client.runJson("scan", "scan", "--limit", 1).text())
                 .isEqualTo("{\"position\":" + position
                         + ",\"rows\":[{\"key\":\"a1\",\"value\":\"v\"}],\"has_more\":true}\n");

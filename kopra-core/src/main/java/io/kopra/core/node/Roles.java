@@ -122,7 +122,7 @@ final class Roles {
     private final LogStreamSource streamSource;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
-    private final OverdueCheck overdueCheck;
+    final OverdueCheck overdueCheck;
     private final CurrentReads currentReads;
     private final PlacementPolicy placementPolicy;
     private final ReaderPromotion promotion;

@@ -193,6 +193,8 @@ final class RunningNode implements Membership.Host {
         } else {
             detector.runTick();
             roles.changeLog.settleAccepts();
+            // A resynced replica's tail cannot be evicted before its check.
+            roles.overdueCheck.runDueChecks();
         }
         jumpRequester.advanceRequest();
         membership.runTick();

@@ -20,6 +20,7 @@ public final class HeapTails {
     private final Set<Replica> largeTails = new LinkedHashSet<>();
     private long ownBytes;
     private long otherBytes;
+    private long largeTailBytes;
 
     HeapTails(int memberId, int incarnation, long maxBytes) {
         this.memberId = memberId;
@@ -61,8 +62,9 @@ public final class HeapTails {
         return ownBytes + otherBytes >= maxBytes;
     }
 
-    boolean hasAnyLargeTail() {
-        return !largeTails.isEmpty();
+    /** Returns whether the large tails, which are the only ones that are evicted for their size, take a quarter of the limit. */
+    boolean hasManyLargeTailBytes() {
+        return largeTailBytes >= maxBytes / 4;
     }
 
     List<Replica> listLargeTails() {
@@ -95,6 +97,9 @@ public final class HeapTails {
     }
 
     private void addBytes(Replica replica, long byteCount) {
+        if (Math.abs(byteCount) >= LARGE_TAIL_BYTES) {
+            largeTailBytes += byteCount;
+        }
         if (replica.isTailOwn) {
             ownBytes += byteCount;
         } else {

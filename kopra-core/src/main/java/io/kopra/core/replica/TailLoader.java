@@ -53,7 +53,7 @@ final class TailLoader {
 
     /** No tail commits until the disk is verified, and only large tails are evicted for their size. */
     private boolean canFreeHeapSpace() {
-        return isDiskVerified.getAsBoolean() || tails.hasAnyLargeTail();
+        return isDiskVerified.getAsBoolean() || tails.hasManyLargeTailBytes();
     }
 
     /** The tails on the heap may wait for the one that is stored, so one load in each settle interval always starts. */

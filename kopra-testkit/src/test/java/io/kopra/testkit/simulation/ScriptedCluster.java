@@ -54,6 +54,7 @@ final class ScriptedCluster {
 
     private static final long TIMEOUT_NANOS = 10 * LEASE_NANOS;
     private static final long DEFAULT_BUFFERED_BYTES = 1 << 20;
+    private static final int DEFAULT_SHARD_COUNT = 4;
 
     record SentMessage(int senderSite, int receiverSite, ReplicaMessage body) {
         /** Returns the content of a control message, or else only the group id. */
@@ -106,12 +107,12 @@ final class ScriptedCluster {
 
     /** Creates a cluster with {@code nodeCounts} nodes in its sites, and starts none. */
     ScriptedCluster(Timing timing, List<Integer> nodeCounts) {
-        this(timing, nodeCounts, DEFAULT_BUFFERED_BYTES);
+        this(timing, nodeCounts, DEFAULT_BUFFERED_BYTES, DEFAULT_SHARD_COUNT);
     }
 
-    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, long maxBufferedBytes) {
+    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, long maxBufferedBytes, int shardCount) {
         ClusterSettings settings = new ClusterSettings(
-                new ClusterSettings.Topology(nodeCounts, 0, 4),
+                new ClusterSettings.Topology(nodeCounts, 0, shardCount),
                 timing,
                 new Capacity(1_000, maxBufferedBytes, 64 << 10, 64 << 10),
                 ReadPolicy.ADAPTIVE,
@@ -142,7 +143,15 @@ final class ScriptedCluster {
     }
 
     static ScriptedCluster startWithGroup(Timing timing, long maxBufferedBytes) {
-        ScriptedCluster script = new ScriptedCluster(timing, List.of(1, 1, 1, 1, 1), maxBufferedBytes);
+        return startWithGroup(timing, maxBufferedBytes, DEFAULT_SHARD_COUNT);
+    }
+
+    static ScriptedCluster startWithShards(int shardCount) {
+        return startWithGroup(Timing.DEFAULT, DEFAULT_BUFFERED_BYTES, shardCount);
+    }
+
+    private static ScriptedCluster startWithGroup(Timing timing, long maxBufferedBytes, int shardCount) {
+        ScriptedCluster script = new ScriptedCluster(timing, List.of(1, 1, 1, 1, 1), maxBufferedBytes, shardCount);
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
         script.createGroups(List.of(GROUP_ID));

@@ -6,7 +6,9 @@
 
 **Cause.** A scan skips the ranges that its transaction has deleted, but fetched each singly deleted row again. The limit counts fetched rows, so both the count and the work were quadratic. A client's transaction fetched them again over the network.
 
-**Fix.** Before a scan, `BufferedTransaction` takes the range of the previous page up to its first unwritten row. The transaction has replaced every stored row in it, which no later write undoes. Those ranges are a second overlay, below the writes.
+**Fix.** Before a scan, `BufferedTransaction` takes the range of the previous page up to its first row that is not deleted. The transaction has replaced every stored row in it, which no later write undoes. A fetch that would begin in such a range begins after it.
+
+The first version made those ranges a second overlay, and caused [a loss of data](empty_key_hides_stored_rows.md) and [a wrong refusal](replaced_range_doubles_read_bytes.md).
 
 | Rejected | Why |
 |---|---|

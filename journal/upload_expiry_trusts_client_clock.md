@@ -19,5 +19,5 @@
 
 **Cost.** Two protocol fields, and one more commit for each upload of a client whose clock is behind. A leader whose clock is ahead delays the deletion of an abandoned upload by that much, as a client's does.
 
-**Tests.** `ValueStreamerTest` for the client, and `UploadScenarioTest.keepsAnUploadThatIsDatedByTheLeadersClock` for the nodes. They replace the expected failure, which wrote its marker without the client.
+**Tests.** `ValueStreamerTest` for the client, and `UploadScenarioTest.keepsAnUploadThatIsDatedByTheLeadersClock` for the nodes. A second reader showed that a client of 0.4.0 still loses its upload, so `keepsTheUploadOfAClientWhoseClockIsBehind` remains an expected failure.
 On real processes, with the client 25 hours behind, the attach was refused before the fix and commits after it.

@@ -40,7 +40,7 @@ public final class BufferedTransaction implements Transaction {
     public BufferedTransaction(String groupId, LongSupplier position, RowReader base) {
         this.groupId = groupId;
         this.position = position;
-        this.rows = buffer.readThrough(replacedRanges.readThrough(base));
+        this.rows = buffer.readThrough(new SkippingReader(replacedRanges, base));
     }
 
     @Override
@@ -81,18 +81,25 @@ public final class BufferedTransaction implements Transaction {
         return page;
     }
 
-    /** Records the range that {@code page} of the last scan covers, up to its first row that is still unwritten. */
+    /** Records the range that {@code page} of the last scan covers, up to its first row that is not deleted. */
     private void recordReplacedRange(QueryResult page) {
         KeyRange range = lastScan.getRange();
         for (int index = 0; index < page.getRowsCount(); index++) {
             ByteString key = page.getRows(index).getKey();
-            boolean isWritten = buffer.isWritten(key);
-            if (!isWritten || index == page.getRowsCount() - 1) {
-                range = lastScan.getIsReverse()
-                        ? KeyRanges.createRange(isWritten ? key : KeyRanges.computeSuccessor(key), range.getEnd())
-                        : KeyRanges.createRange(range.getStart(), isWritten ? KeyRanges.computeSuccessor(key) : key);
-                break;
+            boolean isDeleted = buffer.isWritten(key) && rows.getValue(key) == null;
+            if (isDeleted && index < page.getRowsCount() - 1) {
+                continue;
             }
+            ByteString bound = isDeleted == lastScan.getIsReverse() ? key : KeyRanges.computeSuccessor(key);
+            if (lastScan.getIsReverse()) {
+                range = KeyRanges.createRange(bound, range.getEnd());
+            } else if (bound.isEmpty()) {
+                // No key precedes the empty one, and an empty end means no bound.
+                return;
+            } else {
+                range = KeyRanges.createRange(range.getStart(), bound);
+            }
+            break;
         }
         if (!KeyRanges.isEmptyRange(range) && !buffer.findPointMutations(range).isEmpty()) {
             replacedRanges.applyMutation(Mutations.createDeleteRange(range));
@@ -169,5 +176,24 @@ public final class BufferedTransaction implements Transaction {
     private void checkTotals() {
         Limits.checkLimit("The field count of the queued conditional writes", messageFieldCount, Limits.MAX_FIELDS);
         RequestValidator.checkTotals(buffer.getMutationCount(), receiverCount, buffer.getByteCount() + messageBytes);
+    }
+
+    /** Starts each scan after the range of {@code replacedRanges} in which it would begin. */
+    private record SkippingReader(WriteBuffer replacedRanges, RowReader base) implements RowReader {
+        @Override
+        public @Nullable ByteString getValue(ByteString key) {
+            return base.getValue(key);
+        }
+
+        @Override
+        public List<@Nullable ByteString> getValues(List<ByteString> keys) {
+            return base.getValues(keys);
+        }
+
+        @Override
+        public QueryResult scanRows(Scan scan) {
+            Scan remainder = replacedRanges.skipDeletedRange(scan);
+            return remainder == null ? QueryResult.getDefaultInstance() : base.scanRows(remainder);
+        }
     }
 }

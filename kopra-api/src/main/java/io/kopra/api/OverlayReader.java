@@ -1,7 +1,6 @@
 package io.kopra.api;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
@@ -98,7 +97,7 @@ record OverlayReader(WriteBuffer buffer, RowReader base) implements RowReader {
                         return row;
                     }
                 }
-                Scan scan = nextScan == null ? null : skipDeletedRange(nextScan);
+                Scan scan = nextScan == null ? null : buffer.skipDeletedRange(nextScan);
                 if (scan == null) {
                     nextScan = null;
                     return null;
@@ -113,32 +112,6 @@ record OverlayReader(WriteBuffer buffer, RowReader base) implements RowReader {
                                 .setLimit(2 * PageBuilder.computeRowLimit(scan))
                                 .build();
             }
-        }
-
-        /** Returns {@code scan} without the deleted range in which it begins, or null if nothing remains. */
-        private @Nullable Scan skipDeletedRange(Scan scan) {
-            KeyRange range = scan.getRange();
-            KeyRange deleted = scan.getIsReverse()
-                    ? buffer.findLastDeletedRange(range)
-                    : buffer.findDeletedRange(range.getStart());
-            if (deleted == null) {
-                return scan;
-            }
-            boolean coversStart = KeyRanges.compareKeys(deleted.getStart(), range.getStart()) <= 0;
-            boolean coversEnd = deleted.getEnd().isEmpty() || !KeyRanges.isBeforeEnd(deleted.getEnd(), range.getEnd());
-            if (coversStart && coversEnd) {
-                return null;
-            }
-            if (!scan.getIsReverse()) {
-                return scan.toBuilder()
-                        .setRange(KeyRanges.createRange(deleted.getEnd(), range.getEnd()))
-                        .build();
-            }
-            return coversEnd
-                    ? scan.toBuilder()
-                            .setRange(KeyRanges.createRange(range.getStart(), deleted.getStart()))
-                            .build()
-                    : scan;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.kopra.api;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Scan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,31 @@ public final class WriteBuffer {
                                 range.getStart(), entry.getValue().getEnd())
                 ? entry.getValue()
                 : null;
+    }
+
+    /** Returns {@code scan} without the deleted range in which it begins, or null if nothing remains. */
+    @Nullable
+    Scan skipDeletedRange(Scan scan) {
+        KeyRange range = scan.getRange();
+        KeyRange deleted = scan.getIsReverse() ? findLastDeletedRange(range) : findDeletedRange(range.getStart());
+        if (deleted == null) {
+            return scan;
+        }
+        boolean coversStart = KeyRanges.compareKeys(deleted.getStart(), range.getStart()) <= 0;
+        boolean coversEnd = deleted.getEnd().isEmpty() || !KeyRanges.isBeforeEnd(deleted.getEnd(), range.getEnd());
+        if (coversStart && coversEnd) {
+            return null;
+        }
+        if (!scan.getIsReverse()) {
+            return scan.toBuilder()
+                    .setRange(KeyRanges.createRange(deleted.getEnd(), range.getEnd()))
+                    .build();
+        }
+        return coversEnd
+                ? scan.toBuilder()
+                        .setRange(KeyRanges.createRange(range.getStart(), deleted.getStart()))
+                        .build()
+                : scan;
     }
 
     private void applyPointMutation(ByteString key, Mutation mutation) {

@@ -131,25 +131,8 @@ class BufferedTransactionTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsEachRowOnceIfItDeletesEachPageAndScansAgain(boolean isReverse) {
-        WriteBuffer storedRows = new WriteBuffer();
-        for (int index = 0; index < 1_000; index++) {
-            storedRows.applyMutation(
-                    Mutations.createPut(KEY.appendElements(index).bytes(), ByteString.EMPTY));
-        }
         List<Row> fetchedRows = new ArrayList<>();
-        BufferedTransaction purge = new BufferedTransaction("group", 3, new RowReader() {
-            @Override
-            public ByteString getValue(ByteString key) {
-                throw new UnsupportedOperationException();
-            }
-
-            @Override
-            public QueryResult scanRows(Scan scan) {
-                QueryResult page = storedRows.readThrough(new MapReader()).scanRows(scan);
-                fetchedRows.addAll(page.getRowsList());
-                return page;
-            }
-        });
+        BufferedTransaction purge = createTransactionOnThousandRows(fetchedRows);
 
         Scan scan = Scan.newBuilder().setLimit(10).setIsReverse(isReverse).build();
         for (int pageIndex = 0; pageIndex <= 100; pageIndex++) {
@@ -174,6 +157,8 @@ class BufferedTransactionTest {
             BufferedTransaction actual = new BufferedTransaction("group", 3, storedRows.readThrough(new MapReader()));
             for (int stepIndex = 0; stepIndex < 60; stepIndex++) {
                 ByteString key = drawKey(random);
+                assertThat(actual.getValue(Key.fromBytes(key)))
+                        .isEqualTo(model.containsKey(key) ? model.get(key).getValue() : null);
                 int kind = random.nextInt(20);
                 if (kind < 3) {
                     Mutation put = Mutations.createPut(key, ByteString.copyFromUtf8("v" + stepIndex));
@@ -208,8 +193,46 @@ class BufferedTransactionTest {
         }
     }
 
-    /** Half of the keys are the successor of another. */
+    /** Includes the empty key, and keys that are the successor of another. */
     private static ByteString drawKey(Random random) {
-        return ByteString.copyFrom(new byte[] {(byte) random.nextInt(1, 9), 0}, 0, random.nextInt(1, 3));
+        return ByteString.copyFrom(
+                new byte[] {(byte) random.nextInt(9), 0}, 0, random.nextInt(10) == 0 ? 0 : random.nextInt(1, 3));
+    }
+
+    @Test
+    void fetchesEachRowOnceInAScanAcrossRewrittenRows() {
+        List<Row> fetchedRows = new ArrayList<>();
+        BufferedTransaction rewrite = createTransactionOnThousandRows(fetchedRows);
+        for (int index = 5; index < 1_000; index += 10) {
+            Key key = KEY.appendElements(index);
+            rewrite.scanRows(KeyRanges.createRange(key.bytes(), ByteString.EMPTY), 1);
+            rewrite.putLong(key, 1);
+        }
+        fetchedRows.clear();
+
+        rewrite.scanPage(Scan.newBuilder().setLimit(100).build());
+
+        assertThat(fetchedRows.size()).isEqualTo(100);
+    }
+
+    private static BufferedTransaction createTransactionOnThousandRows(List<Row> fetchedRows) {
+        WriteBuffer storedRows = new WriteBuffer();
+        for (int index = 0; index < 1_000; index++) {
+            storedRows.applyMutation(
+                    Mutations.createPut(KEY.appendElements(index).bytes(), ByteString.EMPTY));
+        }
+        return new BufferedTransaction("group", 3, new RowReader() {
+            @Override
+            public ByteString getValue(ByteString key) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public QueryResult scanRows(Scan scan) {
+                QueryResult page = storedRows.readThrough(new MapReader()).scanRows(scan);
+                fetchedRows.addAll(page.getRowsList());
+                return page;
+            }
+        });
     }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class ValueStreamerTest extends FakeClusterFixture {
@@ -49,12 +50,26 @@ class ValueStreamerTest extends FakeClusterFixture {
         assertThat(writes).hasSize(2);
     }
 
+    @Test
+    void replacesTheUploadIdIfTheClientClockIsJustOverTenSecondsBehind() throws IOException {
+        LongSupplier leaderMillis = () -> new TransactionId(
+                                writes.get(0).getSteps(0).getMutation().getPut().getValue())
+                        .getCreationTimeMillis()
+                + 10_001;
+
+        assertThat(uploadContent(leaderMillis).getCreationTimeMillis()).isEqualTo(leaderMillis.getAsLong());
+    }
+
     private TransactionId uploadContent(long leaderMillis) throws IOException {
+        return uploadContent(() -> leaderMillis);
+    }
+
+    private TransactionId uploadContent(LongSupplier leaderMillis) throws IOException {
         setHandlers(request -> {
             ConditionalWrite write = request.getCommit().getConditionalWrite();
             writes.add(write);
             ConditionalWriteResult result = ConditionalWriteResult.newBuilder()
-                    .setWallMillis(write.getReturnsWallMillis() ? leaderMillis : 0)
+                    .setWallMillis(write.getReturnsWallMillis() ? leaderMillis.getAsLong() : 0)
                     .build();
             return group.executeRequest(request).toBuilder()
                     .setResult(result.toByteString())

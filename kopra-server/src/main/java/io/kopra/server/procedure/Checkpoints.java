@@ -33,10 +33,8 @@ public final class Checkpoints {
     public static void checkArrayLengths(int[] lengths, int elementBytes) {
         double byteCount = elementBytes;
         for (int index = lengths.length - 1; index >= 0; index--) {
-            if (lengths[index] < 0) {
-                return;
-            }
-            byteCount = Math.min(ARRAY_OVERHEAD_BYTES + lengths[index] * byteCount, MAX_COUNTED_BYTES);
+            // The JVM allocates the outer arrays before it refuses a negative length.
+            byteCount = Math.min(ARRAY_OVERHEAD_BYTES + Math.max(lengths[index], 0) * byteCount, MAX_COUNTED_BYTES);
         }
         RunningCall call = byteCount < MIN_CHECKED_ARRAY_LENGTH ? null : RunningCall.findCurrentCall();
         if (call != null) {

@@ -81,6 +81,7 @@ public final class MisbehavingProcedure implements Procedure {
             case "allocate-array" -> retained.add(new long[1 << 30]);
             case "allocate-matrix" -> retained.add(new int[4096][4096]);
             case "allocate-empty-rows" -> retained.add(new long[2048][2048][0][]);
+            case "allocate-negative-rows" -> retained.add(new int[1 << 24][-1]);
             case "allocate-in-library" -> retained.add(ByteBuffer.allocate(1 << 30));
             case "allocate-repeatedly" -> {
                 while (true) {

@@ -154,6 +154,7 @@ class SupervisedProcedureTest {
                 "allocate-array",
                 "allocate-matrix",
                 "allocate-empty-rows",
+                "allocate-negative-rows",
                 "allocate-repeatedly",
                 "allocate-garbage"
             })

@@ -18,6 +18,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
@@ -54,6 +55,17 @@ class UploadScenarioTest {
         script.runFor(3 * SCRUB_INTERVAL.toNanos());
 
         assertThat(listKeys()).containsExactly(StreamedValue.createMarkerKey(uploadId), createChunkKey(uploadId));
+    }
+
+    @Test
+    @KnownBug(name = "upload_expiry_trusts_client_clock", failure = "the keys of the upload in progress")
+    void keepsTheUploadOfAClientWhoseClockIsBehind() {
+        script.cluster.removeObserver(script.testbed.checker());
+        startUpload(SimulatedClock.START_WALL_MILLIS - Duration.ofHours(25).toMillis());
+
+        script.runFor(3 * SCRUB_INTERVAL.toNanos());
+
+        assertThat(listKeys()).as("the keys of the upload in progress").hasSize(2);
     }
 
     @Test

@@ -27,7 +27,7 @@ The remaining rows may then be older. The member waited for their source to catc
 | Copy the older rows, and replay the entries (chosen) | The member retains every entry above the stable position, and a majority has rows at or above it |
 
 `PulledGroup.base_position` asks for the rows at exactly the listed position, without a state. `EntryReplay` logs the effects of the later entries as snapshot effects, about 256 KiB at a time,
-and installs the state with the last. Until then the replica lacks rows, so an interruption only repeats the pull. A resync and a recovery are unchanged.
+and installs the state with the last. Until then the replica lacks rows, so an interruption only repeats the pull. A resync is unchanged. A recovery [needs the replay too](recover_during_move_empties_group.md).
 
 **Cost.** One optional field in the peer protocol, and no new WAL record. A replay runs only where the copy waited before.
 

@@ -14,7 +14,7 @@ The node treated its removal like a damaged disk, and set its data aside. One ma
 The data is still set aside in three cases, in which it may be the only copy of a commit:
 
 - A shard's rebuild at this site has not ended.
-- A shard has recovered from a lost majority since the node's map.
+- A shard has recovered from a lost majority since the node's map, or [released the node during a recovery](recover_during_move_empties_group.md).
 - Another member has the node's address, so this disk may only have been unmounted.
 
 Removing the member one map later was rejected. The node would drop its shards, but their values would stay in the WAL and in page files.

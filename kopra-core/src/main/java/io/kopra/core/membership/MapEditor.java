@@ -3,6 +3,7 @@ package io.kopra.core.membership;
 import io.kopra.api.Positions;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ClientPositions;
@@ -83,7 +84,7 @@ final class MapEditor {
      * admission token is vacant.
      */
     void replaceLostMember(Member lost, Member.Builder successor) {
-        int successorId = addMember(successor.clearIsAbandoned());
+        int successorId = addMember(successor.clearIsAbandoned().clearKeepsRecoveredData());
         removeMember(lost.getMemberId());
         for (int index = 0; index < shards.size(); index++) {
             replaceInShard(index, lost, successorId, successor.getAdmissionToken() == 0);
@@ -123,7 +124,12 @@ final class MapEditor {
 
     /** Makes the site's joining member a voter, and releases the former one. */
     void finishJoin(int index, int site) {
-        setMember(index, site, shards.get(index).getMemberIds(site), null);
+        Shard shard = shards.get(index);
+        Member formerVoter = members.get(ShardRecords.getSourceId(shard, site));
+        if (shard.getIsRecovering() && formerVoter != null && formerVoter.getState() == MemberState.LEAVING) {
+            updateMember(formerVoter.toBuilder().setKeepsRecoveredData(true));
+        }
+        setMember(index, site, shard.getMemberIds(site), null);
     }
 
     /** Starts a new epoch with the same members. */

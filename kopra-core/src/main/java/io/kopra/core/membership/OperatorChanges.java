@@ -73,7 +73,8 @@ final class OperatorChanges {
         if (existing == null) {
             editor.addMember(createInvitation(node));
         } else if (existing.getState() == MemberState.DRAINING || existing.getState() == MemberState.LEAVING) {
-            editor.updateMember(existing.toBuilder().setState(MemberState.ACTIVE));
+            editor.updateMember(
+                    existing.toBuilder().setState(MemberState.ACTIVE).clearKeepsRecoveredData());
         }
     }
 

@@ -7,6 +7,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.Shards;
+import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.SetPlacement;
@@ -95,6 +96,88 @@ class LaggingRowsScenarioTest {
         assertRecovery(2 * WRITE_COUNT);
     }
 
+    /** Unless {@code stepCount} is 0, the joining member is killed that many steps after it has the former voter's rows. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4, 8, 16})
+    void majorityRecoveryReplaysEntriesOnTheRowsOfTheFormerVoter(int stepCount) {
+        commitPlacement("a", "c");
+        commitWrites();
+        script.runFor(LEASE_NANOS);
+        Runnable deliverCopiesOfA = dropCopyReplies(A);
+        Runnable deliverCopiesOfC = dropCopyReplies(C);
+        Machine formerVoter = script.getMachine(A);
+        Machine spare = startMoveOfSystemShard();
+        script.runFor(LEASE_NANOS);
+        commitWrites();
+        script.runFor(LEASE_NANOS);
+        deliverCopiesOfC.run();
+        script.runUntil(() -> getCopiedBytes(spare) > (WRITE_COUNT + 1) * PADDING_BYTES);
+
+        loseAndRecoverMajority();
+        deliverCopiesOfA.run();
+        if (stepCount > 0) {
+            long copiedBytes = getCopiedBytes(spare);
+            script.runUntil(() -> getCopiedBytes(spare) > copiedBytes + WRITE_COUNT * PADDING_BYTES);
+            spare.interruptAfterSteps(
+                    stepCount,
+                    () -> script.cluster.getScheduler().scheduleAfter(LEASE_NANOS / 10, spare.killProcess()));
+        }
+
+        assertCountAtFullSites(2 * WRITE_COUNT);
+        assertThat(formerVoter.sumCounters().getOrDefault("dropped_shards", 0L))
+                .as("dropped_shards of the former voter")
+                .isLessThan(getLatestMap().getShardsCount());
+    }
+
+    @Test
+    void majorityRecoveryDiscardsATailThatOnlyTheJoiningMemberKnowsToBeSuperseded() {
+        commitPlacement("a", "c");
+        commitWrites();
+        commitPlacementWithHome("a", "a", "c");
+        script.runFor(LEASE_NANOS);
+        script.commitWrites(A, List.of(groupId), 1);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverMessages = script.dropMessages(
+                sent -> sent.body().groupId().equals(groupId) && (sent.senderSite() == A || sent.receiverSite() == A));
+        for (int index = 0; index < 5; index++) {
+            script.submit(A, script.createWrite(groupId));
+            script.runFor(LEASE_NANOS / 1000);
+        }
+        script.runFor(LEASE_NANOS / 10);
+        Runnable restartFormerVoter = script.getMachine(A).killProcess();
+        script.commitWrites(C, List.of(groupId), 1);
+        restartFormerVoter.run();
+        script.runFor(3 * LEASE_NANOS);
+        Runnable deliverCopiesOfA = dropCopyReplies(A);
+        Runnable deliverCopiesOfC = dropCopyReplies(C);
+        Machine spare = startMoveOfSystemShard();
+        script.runFor(LEASE_NANOS);
+        deliverCopiesOfC.run();
+        script.runUntil(() -> getCopiedBytes(spare) > PADDING_BYTES);
+
+        loseAndRecoverMajority();
+        deliverCopiesOfA.run();
+        deliverMessages.run();
+
+        assertCountAtFullSites(WRITE_COUNT + 2);
+    }
+
+    private void loseAndRecoverMajority() {
+        script.cluster.removeObserver(script.testbed.checker());
+        script.getMachine(B).getData().wipeDisks().run();
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(2, 3));
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+    }
+
+    private void assertCountAtFullSites(int expectedCount) {
+        script.awaitSettledMembers();
+        assertThat(script.readCount(groupId, A)).isEqualTo(expectedCount);
+        assertThat(script.readCount(groupId, C)).isEqualTo(expectedCount);
+    }
+
     private void assertRecovery(int expectedCount) {
         script.awaitSettledMembers();
         assertThat(script.readCount(groupId, A)).isEqualTo(expectedCount);
@@ -106,8 +189,12 @@ class LaggingRowsScenarioTest {
     }
 
     private void commitPlacement(String... fullSites) {
+        commitPlacementWithHome("c", fullSites);
+    }
+
+    private void commitPlacementWithHome(String homeSite, String... fullSites) {
         SetPlacement.Builder placement =
-                SetPlacement.newBuilder().setHomeSite("c").addAllFullSites(List.of(fullSites));
+                SetPlacement.newBuilder().setHomeSite(homeSite).addAllFullSites(List.of(fullSites));
         script.awaitSuccesses(List.of(script.execute(
                 C,
                 script.createRequest(groupId)

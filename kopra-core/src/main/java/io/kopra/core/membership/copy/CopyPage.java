@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups in one key range of a shard: compares this node's replicas with the sources' headers. */
@@ -87,11 +88,11 @@ final class CopyPage {
         }
 
         /**
-         * Returns the latest state that a source has committed inside the tail of source {@code index}, with entries after it.
-         * Without rows, a state is that of the commit position only if its entry is retained.
+         * Returns the latest state that a source or this node has committed inside the tail of source {@code index}, with
+         * entries after it. Without rows, a state is that of the commit position only if its entry is retained.
          */
         Optional<ChosenState> findChosenState(int index) {
-            return Arrays.stream(headers)
+            return Stream.concat(Arrays.stream(headers), Stream.of(ReplicaCodec.createHeader(getReplica(), 0)))
                     .filter(header -> header.getCommitPosition() > headers[index].getCommitPosition()
                             && header.getCommitPosition() < headers[index].getLastPosition()
                             && (!header.getLacksRows() || header.getStablePosition() < header.getCommitPosition()))
@@ -164,8 +165,10 @@ final class CopyPage {
         }
         groups.forEach((groupId, group) -> {
             Long stablePosition = earlierStablePositions.get(groupId);
-            group.isFallback = stablePosition != null;
             group.isLost = stablePosition != null && group.findRows(stablePosition) == NO_SOURCE;
+            // A join must not finish without rows that exist: it releases the former voter, which may have the last
+            // copy.
+            group.isFallback = group.isLost;
         });
     }
 
@@ -319,10 +322,7 @@ final class CopyPage {
      */
     private boolean needsReplay(Group group) {
         Replica replica = group.getReplica();
-        return !group.isFallback
-                && !isRecovering(replica)
-                && lacksRows(group)
-                && group.findRows(replica.getCommitPosition()) == NO_SOURCE;
+        return !group.isFallback && lacksRows(group) && group.findRows(replica.getCommitPosition()) == NO_SOURCE;
     }
 
     private boolean isRecovering(Replica replica) {
@@ -406,7 +406,7 @@ final class CopyPage {
         if (group.getStablePosition() > replica.getStablePosition()) {
             log.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
         }
-        // A group that lacks rows and is not lost gets them by an ordinary snapshot, once a source has caught up.
+        // In a resync, a group that lacks rows gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {
             runtime.countEvent(EventCounts.Event.EMPTIED_GROUPS);
             // The rows change without an entry, so the position must change with them.

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
@@ -70,13 +71,17 @@ public final class ShardCleaner {
         ShardMap shardMap = topology.getShardMap();
         // An abandoned member may have the only copy of commits, and sets its data aside when it is replaced.
         boolean keepsAllData = ShardRecords.isAbandoned(shardMap, topology.getMemberId());
+        Member member = ShardRecords.findMemberById(shardMap, topology.getMemberId());
+        boolean keepsRecoveredData = member != null && member.getKeepsRecoveredData();
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
             boolean isStored =
                     ShardRecords.isStoredBy(shardMap.getShards(shard), topology.getSite(), topology.getMemberId());
             if (isStored) {
                 occupiedShards.set(shard);
             }
-            releasedShards.set(shard, !isStored && !keepsAllData && occupiedShards.get(shard));
+            boolean isKept = keepsAllData
+                    || (keepsRecoveredData && shardMap.getShards(shard).getRecoveryCount() > 0);
+            releasedShards.set(shard, !isStored && !isKept && occupiedShards.get(shard));
         }
         if (removedMemberCount != shardMap.getLastMemberId() - shardMap.getMembersCount()) {
             removedMemberCount = shardMap.getLastMemberId() - shardMap.getMembersCount();

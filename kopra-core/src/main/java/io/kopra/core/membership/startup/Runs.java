@@ -136,6 +136,7 @@ public final class Runs {
         Member member = ShardRecords.findMemberById(previous, own.getMemberId());
         return member != null
                 && !member.getIsAbandoned()
+                && !member.getKeepsRecoveredData()
                 && next.getLastMemberId() >= previous.getLastMemberId()
                 && ShardRecords.findMember(
                                 next,
@@ -147,6 +148,7 @@ public final class Runs {
                                 ShardRecords.isStoredBy(previous.getShards(shard), own.getSite(), own.getMemberId()))
                         .allMatch(shard ->
                                 ShardRecords.getSourceId(next.getShards(shard), own.getSite()) != ShardRecords.NO_MEMBER
+                                        && !previous.getShards(shard).getIsRecovering()
                                         && !next.getShards(shard).getIsRecovering()
                                         && next.getShards(shard).getRecoveryCount()
                                                 == previous.getShards(shard).getRecoveryCount());

@@ -115,6 +115,26 @@ class RunsTest {
                 .isEqualTo(expected);
     }
 
+    /** The member's last map is from the recovery if {@code voterId} is 1, and otherwise from after its release. */
+    @ParameterizedTest
+    @CsvSource({"1, false, false", "2, true, false", "2, false, true"})
+    void dataThatARecoveryHasReleasedIsNotRedundant(int voterId, boolean keepsRecoveredData, boolean expected) {
+        ShardMap previous = ShardMap.newBuilder()
+                .addMembers(
+                        Member.newBuilder().setMemberId(1).setAddress("a1:1").setKeepsRecoveredData(keepsRecoveredData))
+                .addShards(Shard.newBuilder()
+                        .addMemberIds(voterId)
+                        .setRecoveryCount(1)
+                        .setIsRecovering(voterId == 1))
+                .build();
+        ShardMap next = ShardMap.newBuilder()
+                .addMembers(Member.newBuilder().setMemberId(2).setAddress("a2:1"))
+                .addShards(Shard.newBuilder().addMemberIds(2).setRecoveryCount(1))
+                .build();
+
+        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, next)).isEqualTo(expected);
+    }
+
     @Test
     void dataOfAnAbandonedMemberIsNeverRedundant() {
         ShardMap previous = ShardMap.newBuilder()

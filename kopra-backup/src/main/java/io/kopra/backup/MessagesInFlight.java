@@ -10,6 +10,7 @@ import io.kopra.api.proto.GroupEntry;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.StoredGroup;
 import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.storage.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +32,7 @@ final class MessagesInFlight {
     private record Channel(String senderGroupId, String receiverGroupId) {}
 
     private final Backup backup;
+    private final MemoryBudget memoryBudget = new MemoryBudget(MemoryBudget.DEFAULT_BYTES);
     private final Map<Channel, List<ByteString>> sequences = new ConcurrentHashMap<>();
     private final Map<String, Queue<DeliveryMark>> marksBySender = new ConcurrentHashMap<>();
     private final Set<String> absentReceiverIds = ConcurrentHashMap.newKeySet();
@@ -109,9 +111,14 @@ final class MessagesInFlight {
     private void visitQueueChunks(GroupEntry group, Consumer<GroupChunk> visitor) {
         StoredGroup stored = new StoredGroup(backup.getRepository(), group);
         for (int index = 0; index < stored.getBatchCount(); index++) {
-            GroupChunk chunk = stored.readBatch(index);
-            visitor.accept(chunk);
-            if (chunk.hasStoredState() && chunk.getRowsCount() + chunk.getTransactionRowsCount() > 0) {
+            int batchIndex = index;
+            boolean isPastMessages =
+                    memoryBudget.callWithReservation(StoredGroup.estimateHeapBytes(group), reservation -> {
+                        GroupChunk chunk = stored.readBatch(batchIndex, reservation);
+                        visitor.accept(chunk);
+                        return chunk.hasStoredState() && chunk.getRowsCount() + chunk.getTransactionRowsCount() > 0;
+                    });
+            if (isPastMessages) {
                 return;
             }
         }

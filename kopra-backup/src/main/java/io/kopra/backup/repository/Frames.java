@@ -4,13 +4,17 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.api.EncodedFields;
 import io.kopra.api.Limits;
 import io.kopra.backup.storage.BackupException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.zip.CRC32C;
 
 /** Stores a message as one Zstandard frame with a checksum. */
@@ -35,21 +39,44 @@ final class Frames {
 
     /** Throws {@link BackupException}, naming {@code location}, if the frame is damaged. */
     static <T> T decodeFrame(Parser<T> parser, byte[] frame, String location) {
-        try {
-            long sizeBytes = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
-            if (sizeBytes < 0 || sizeBytes > MAX_MESSAGE_BYTES) {
-                throw BackupException.createDamageException(location, "the frame header is invalid");
+        return parseContent(parser, decompressFrame(frame, location), location);
+    }
+
+    /** Returns the decompressed size in bytes that the header of {@code frame} states. */
+    static int getContentSize(byte[] frame, String location) {
+        long sizeBytes = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
+        if (sizeBytes < 0 || sizeBytes > MAX_MESSAGE_BYTES) {
+            throw BackupException.createDamageException(location, "the frame header is invalid");
+        }
+        return (int) sizeBytes;
+    }
+
+    static byte[] decompressFrame(byte[] frame, String location) {
+        // The size is not verified before the end of the frame, so the buffer grows with the content instead.
+        try (InputStream input = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(frame))) {
+            int sizeBytes = getContentSize(frame, location);
+            byte[] content = input.readNBytes(sizeBytes + 1);
+            if (content.length != sizeBytes) {
+                throw BackupException.createDamageException(location, "the content does not have the header's size");
             }
-            // The size is not verified before the end of the frame, so the buffer grows with the content instead.
-            try (InputStream content = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(frame))) {
-                byte[] message = content.readNBytes((int) sizeBytes + 1);
-                if (message.length != sizeBytes) {
-                    throw BackupException.createDamageException(
-                            location, "the content does not have the header's size");
-                }
-                return parser.parseFrom(message);
-            }
+            return content;
         } catch (ZstdException | IOException exception) {
+            throw BackupException.createDamageException(location, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    static int countFields(Descriptor type, byte[] content, String location) {
+        try {
+            return EncodedFields.countFields(UnsafeByteOperations.unsafeWrap(content), type);
+        } catch (UncheckedIOException exception) {
+            throw BackupException.createDamageException(location, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    static <T> T parseContent(Parser<T> parser, byte[] content, String location) {
+        try {
+            return parser.parseFrom(content);
+        } catch (IOException exception) {
             throw BackupException.createDamageException(location, String.valueOf(exception.getMessage()));
         }
     }

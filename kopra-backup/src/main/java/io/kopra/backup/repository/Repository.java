@@ -8,7 +8,6 @@ import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.ChunkExtent;
 import io.kopra.api.proto.ChunkList;
 import io.kopra.api.proto.GarbageList;
-import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
@@ -229,17 +228,20 @@ public record Repository(ObjectStore store) implements AutoCloseable {
 
     /** Returns an empty list if the group has none. */
     public ChunkList readChunkList(GroupEntry entry) {
-        return entry.hasChunkList()
-                ? readFrames(ChunkList.parser(), List.of(entry.getChunkList())).getFirst()
-                : ChunkList.getDefaultInstance();
+        if (!entry.hasChunkList()) {
+            return ChunkList.getDefaultInstance();
+        }
+        ChunkExtent extent = entry.getChunkList();
+        return Frames.decodeFrame(
+                ChunkList.parser(), readFrames(List.of(extent)).getFirst(), describePack(extent));
+    }
+
+    String describePack(ChunkExtent extent) {
+        return describeObject(formatPackName(extent.getPackId()));
     }
 
     /** The extents must follow each other in one pack. */
-    List<GroupChunk> readChunks(List<ChunkExtent> extents) {
-        return readFrames(GroupChunk.parser(), extents);
-    }
-
-    private <T> List<T> readFrames(Parser<T> parser, List<ChunkExtent> extents) {
+    List<byte[]> readFrames(List<ChunkExtent> extents) {
         long packId = extents.getFirst().getPackId();
         String name = formatPackName(packId);
         int firstOffset = extents.getFirst().getOffset();
@@ -258,16 +260,16 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         if (frames.length < length) {
             throw reportDamage(packId, "it is truncated");
         }
-        List<T> messages = new ArrayList<>();
+        List<byte[]> verifiedFrames = new ArrayList<>();
         for (ChunkExtent extent : extents) {
             int start = extent.getOffset() - firstOffset;
             byte[] frame = Arrays.copyOfRange(frames, start, start + extent.getLength());
             if (Frames.computeChecksum(frame) != extent.getChecksum()) {
                 throw reportDamage(packId, "checksum mismatch at offset " + extent.getOffset());
             }
-            messages.add(Frames.decodeFrame(parser, frame, describeObject(name)));
+            verifiedFrames.add(frame);
         }
-        return messages;
+        return verifiedFrames;
     }
 
     private BackupException reportDamage(long packId, String problem) {

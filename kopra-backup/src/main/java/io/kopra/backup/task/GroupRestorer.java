@@ -23,6 +23,7 @@ import io.kopra.api.proto.Row;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.repository.StoredGroup;
+import io.kopra.backup.storage.MemoryBudget;
 import io.kopra.client.CommitOutcome;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits the chunks of groups. A group answers each with the index that it expects next, so a repeat skips ahead. */
 public record GroupRestorer(GroupClient client, Repository repository, RestoreGroups settings) {
-    BackupTaskResult restoreGroup(GroupRestore group) {
+    BackupTaskResult restoreGroup(GroupRestore group, MemoryBudget.Reservation reservation) {
         GroupEntry entry = group.getEntry();
         Map<String, ByteString> receiverMarks = group.getReceiverMarksList().stream()
                 .collect(Collectors.toMap(DeliveryMark::getGroupId, DeliveryMark::getSequence));
@@ -42,7 +43,7 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
         for (long index = 0; index < chunkCount; ) {
             GroupChunk chunk = stored.getBatchCount() == 0
                     ? GroupChunk.newBuilder().setStoredState(ByteString.EMPTY).build()
-                    : stored.readBatch((int) index);
+                    : stored.readBatch((int) index, reservation);
             client.awaitBandwidth(chunk.getSerializedSize());
             if (index == 0) {
                 restorePlacement(entry.getGroupId(), chunk);

@@ -9,16 +9,24 @@ import io.kopra.backup.repository.ChunkListWriter;
 import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.MemoryBudget;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Copies groups from the store of this process, and skips the chunks that an earlier backup has. */
-record ReplicaCopier(TaskHost host, GroupClient client, long cutEpoch, Repository repository, PackWriter packs) {
+record ReplicaCopier(
+        TaskHost host,
+        GroupClient client,
+        long cutEpoch,
+        Repository repository,
+        PackWriter packs,
+        MemoryBudget.Reservation reservation) {
     /**
      * Returns {@code listed} with the group's chunks, or null if the local replica cannot give them.
      *
      * @param minClientPosition that of a current read with the cut's epoch
      */
+    @SuppressWarnings("UnusedVariable") // The assignment of null makes firstChunk unreachable.
     @Nullable
     GroupEntry copyGroup(GroupEntry listed, long minClientPosition) {
         try (TaskHost.GroupView view = host.openGroup(listed.getGroupId(), cutEpoch, minClientPosition)) {
@@ -38,7 +46,10 @@ record ReplicaCopier(TaskHost host, GroupClient client, long cutEpoch, Repositor
             ChunkList base = BackupException.findReadable(() -> repository.readChunkList(listed));
             ChunkListWriter list = new ChunkListWriter(packs, base == null ? ChunkList.getDefaultInstance() : base);
             list.addChunk(firstChunk, OptionalLong.empty());
-            for (ByteString pageToken = firstChunk.getNextPageToken(); !pageToken.isEmpty(); ) {
+            ByteString pageToken = firstChunk.getNextPageToken();
+            // The reservation covers one chunk at a time.
+            firstChunk = null;
+            while (!pageToken.isEmpty()) {
                 pageToken = copyChunk(view, pageToken, list);
             }
             list.finishList(view.getHead(), entry);
@@ -62,7 +73,7 @@ record ReplicaCopier(TaskHost host, GroupClient client, long cutEpoch, Repositor
     }
 
     private GroupChunk readChunk(TaskHost.GroupView view, ByteString pageToken) {
-        GroupChunk chunk = view.readChunk(pageToken);
+        GroupChunk chunk = reservation.executeRead(requireBytes -> view.readChunk(pageToken, requireBytes));
         client.awaitBandwidth(chunk.getSerializedSize());
         return chunk;
     }

@@ -21,6 +21,7 @@ import io.kopra.backup.repository.Repository;
 import io.kopra.backup.repository.StoredGroup;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.storage.MemoryBudget;
 import io.kopra.client.KopraClient;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -30,7 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -40,11 +41,6 @@ import java.util.stream.Stream;
 public final class TaskExecutor {
     /** This many small groups hide a round trip between sites. */
     private static final int MAX_CONCURRENT_GROUPS = 256;
-
-    /** The groups in progress may take this part of the heap. */
-    private static final int HEAP_DIVISOR = 8;
-
-    private static final int BYTES_PER_PERMIT = 1 << 10;
 
     /** Each task fills a pack on the heap, which the garbage collector copies until it is full. */
     private static final int MAX_RUNNING_COPY_TASKS = 3;
@@ -57,23 +53,28 @@ public final class TaskExecutor {
 
     private final Semaphore copyTaskPermits = new Semaphore(MAX_RUNNING_COPY_TASKS, true);
     private final Semaphore commitBytePermits = GroupClient.createCommitBytePermits();
-    private final int permitCount;
-    private final Semaphore permits;
+    private final long minGroupBytes;
+    private final MemoryBudget groupBudget;
+
+    /** For the messages on {@link #copyThreads}. It is separate, because groups hold {@link #groupBudget} while they wait for a thread. */
+    private final MemoryBudget copyBudget;
+
     private final RateLimiter byteLimiter = RateLimiter.create(Double.POSITIVE_INFINITY);
     private final TaskHost host;
 
     /** Platform threads, because the store keeps a buffer for each thread that reads it. */
     private final ExecutorService copyThreads;
 
-    /** The size of a group is unknown before it is copied, so each copy may hold a few MiB. */
+    /** The size of a group is unknown before it is copied, so each copy may hold a few MiB of rows. */
     public TaskExecutor(TaskHost host, int maxConcurrentCopies) {
-        this(host, maxConcurrentCopies, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+        this(host, maxConcurrentCopies, MemoryBudget.DEFAULT_BYTES);
     }
 
     TaskExecutor(TaskHost host, int maxConcurrentCopies, long memoryBudgetBytes) {
         this.host = host;
-        permitCount = Math.clamp(memoryBudgetBytes / BYTES_PER_PERMIT, MAX_CONCURRENT_GROUPS, Integer.MAX_VALUE);
-        permits = new Semaphore(permitCount, true);
+        minGroupBytes = memoryBudgetBytes / MAX_CONCURRENT_GROUPS;
+        groupBudget = new MemoryBudget(memoryBudgetBytes);
+        copyBudget = new MemoryBudget(memoryBudgetBytes);
         copyThreads = ConcurrentTasks.createThreadPool("kopra-backup-", maxConcurrentCopies);
     }
 
@@ -89,14 +90,14 @@ public final class TaskExecutor {
             return processGroups(
                     task.getVerify().getGroupsList(),
                     StoredGroup::estimateHeapBytes,
-                    entry -> verifyGroup(repositorySource.get(), entry));
+                    (entry, reservation) -> verifyGroup(repositorySource.get(), entry, reservation));
         }
         if (task.hasCheckPacks()) {
             // A read holds the pack twice.
             return processGroups(
                     task.getCheckPacks().getPacksList(),
                     pack -> 2L * pack.getSizeBytes(),
-                    pack -> checkPack(repositorySource.get(), pack));
+                    (pack, _) -> checkPack(repositorySource.get(), pack));
         }
         GroupClient client = new GroupClient(
                 clientSource.get(),
@@ -119,7 +120,7 @@ public final class TaskExecutor {
                         group -> StoredGroup.estimateHeapBytes(group.getEntry()),
                         new GroupRestorer(client, repositorySource.get(), task.getRestore())::restoreGroup);
             case RELEASE ->
-                processGroups(task.getRelease().getGroupsList(), _ -> 0, entry -> releaseGroup(client, entry));
+                processGroups(task.getRelease().getGroupsList(), _ -> 0, (entry, _) -> releaseGroup(client, entry));
             case VERIFY, CHECK_PACKS, COPY_PARTITION, RELEASE_PARTITION, KIND_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected backup task: kind=" + task.getKindCase());
         };
@@ -132,20 +133,24 @@ public final class TaskExecutor {
 
     private BackupTaskResult copyGroups(CopyGroups copy, GroupClient client, Repository repository) {
         PackWriter packs = new PackWriter(repository);
-        ReplicaCopier replicaCopier = new ReplicaCopier(host, client, copy.getCutEpoch(), repository, packs);
-        GroupCopier clientCopier = new GroupCopier(client, copy.getCutEpoch(), packs);
-        BackupTaskResult result = processGroups(copy.getGroupsList(), _ -> 0, listed -> {
-            Response head = client.readHead(listed.getGroupId(), copy.getCutEpoch());
-            if (GroupClient.parseChunk(head).getFullSites() == 0) {
+        long cutEpoch = copy.getCutEpoch();
+        BackupTaskResult result = processGroups(copy.getGroupsList(), _ -> 0, (listed, _) -> {
+            Response headResponse = client.readHead(listed.getGroupId(), cutEpoch);
+            GroupChunk head = GroupClient.parseChunk(headResponse);
+            if (head.getFullSites() == 0) {
                 return BackupTaskResult.getDefaultInstance();
             }
-            Callable<BackupTaskResult> copyGroup = () -> {
-                GroupEntry entry = replicaCopier.copyGroup(listed, head.getPosition());
+            Callable<BackupTaskResult> copyGroup = () -> copyBudget.callWithReservation(0, reservation -> {
+                GroupEntry entry = new ReplicaCopier(host, client, cutEpoch, repository, packs, reservation)
+                        .copyGroup(listed, headResponse.getPosition());
+                if (entry == null) {
+                    entry = new GroupCopier(client, cutEpoch, packs, reservation)
+                            .copyGroup(listed, head.getUsesQueues());
+                }
                 return BackupTaskResult.newBuilder()
-                        .addAllGroups(Stream.ofNullable(entry == null ? clientCopier.copyGroup(listed) : entry)
-                                .toList())
+                        .addAllGroups(Stream.ofNullable(entry).toList())
                         .build();
-            };
+            });
             return runCopy(
                     listed.getGroupId(),
                     copyGroup,
@@ -189,14 +194,15 @@ public final class TaskExecutor {
     }
 
     /** Checks all that a restore relies on. */
-    private BackupTaskResult verifyGroup(Repository repository, GroupEntry entry) {
+    private BackupTaskResult verifyGroup(
+            Repository repository, GroupEntry entry, MemoryBudget.Reservation reservation) {
         RestoreChunk template = RestoreChunk.newBuilder().setGeneration(1).build();
         long rowCount = 0;
         try {
             validateGroupId(entry.getGroupId());
             StoredGroup stored = new StoredGroup(repository, entry);
             for (int index = 0; index < stored.getBatchCount(); index++) {
-                GroupChunk chunk = stored.readBatch(index);
+                GroupChunk chunk = stored.readBatch(index, reservation);
                 awaitBandwidth(chunk.getSerializedSize());
                 RequestValidator.validateRequest(Request.newBuilder()
                         .setGroupId(entry.getGroupId())
@@ -238,15 +244,16 @@ public final class TaskExecutor {
 
     /** A group that exceeds the memory budget runs alone. */
     private <T> BackupTaskResult processGroups(
-            List<T> groups, ToLongFunction<T> estimateHeapBytes, Function<T, BackupTaskResult> action) {
+            List<T> groups,
+            ToLongFunction<T> estimateHeapBytes,
+            BiFunction<T, MemoryBudget.Reservation, BackupTaskResult> action) {
         BackupTaskResult.Builder result = BackupTaskResult.newBuilder();
-        ConcurrentTasks.mapItems(groups, MAX_CONCURRENT_GROUPS, group -> {
-                    int groupPermitCount = Math.clamp(
-                            Math.ceilDiv(estimateHeapBytes.applyAsLong(group), BYTES_PER_PERMIT),
-                            permitCount / MAX_CONCURRENT_GROUPS,
-                            permitCount);
-                    return ConcurrentTasks.callWithPermits(permits, groupPermitCount, () -> action.apply(group));
-                })
+        ConcurrentTasks.mapItems(
+                        groups,
+                        MAX_CONCURRENT_GROUPS,
+                        group -> groupBudget.callWithReservation(
+                                Math.max(minGroupBytes, estimateHeapBytes.applyAsLong(group)),
+                                reservation -> action.apply(group, reservation)))
                 .forEach(result::mergeFrom);
         return result.build();
     }

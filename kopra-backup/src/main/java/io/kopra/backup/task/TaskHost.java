@@ -3,6 +3,7 @@ package io.kopra.backup.task;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.GroupChunk;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The process that executes tasks. The defaults are those of a process that is no node. Thread-safe. */
@@ -14,8 +15,12 @@ public interface TaskHost {
 
         long getClientPosition();
 
-        /** Returns the contents from {@code pageToken} up to a key that the nearby rows determine. Blocks. */
-        GroupChunk readChunk(ByteString pageToken);
+        /**
+         * Returns the contents from {@code pageToken} up to a key that the nearby rows determine. Blocks.
+         *
+         * @param requireBytes gets the total heap size of the chunk's messages before they are allocated, and may throw
+         */
+        GroupChunk readChunk(ByteString pageToken, LongConsumer requireBytes);
 
         /**
          * Returns a value that no view gives for other contents between the tokens, or nothing. It reads far less than

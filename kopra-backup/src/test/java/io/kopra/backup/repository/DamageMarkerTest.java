@@ -35,7 +35,7 @@ class DamageMarkerTest {
         Repository failing = new Repository(new FailingStore(store, _ -> false, packName::equals));
 
         for (Repository reader : isReadErrorFirst ? List.of(failing, repository) : List.of(repository, failing)) {
-            assertThatThrownBy(() -> reader.readChunks(extents)).hasMessageContaining(packName);
+            assertThatThrownBy(() -> reader.readFrames(extents)).hasMessageContaining(packName);
         }
 
         assertThat(repository.clearReadError(pack)).isFalse();

@@ -3,6 +3,7 @@ package io.kopra.core.transaction;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.kopra.api.EncodedFields;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -26,6 +27,7 @@ import io.kopra.core.proto.OutboxMessage;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,13 @@ public final class GroupExport {
 
     private static final int BYTES_PER_BOUNDARY = 64 << 10;
 
+    /** A page ends with the first row that exceeds its limit, and one message may fill a transaction. */
+    private static final int MAX_MESSAGE_SLICE_BYTES = Limits.MAX_PAGE_BYTES + Limits.MAX_TRANSACTION_BYTES;
+
+    /** In its row, in the encoded chunk, and compressed. */
+    private static final int MESSAGE_COPY_COUNT = 3;
+
+    private final GroupState state;
     private final GroupChunk head;
     private final CutRows rows;
     private final List<RowSpace> spaces;
@@ -68,7 +77,7 @@ public final class GroupExport {
                     .setState(currentState.toBuilder().clearCut())
                     .build();
         }
-        GroupState state = cut.getState();
+        state = cut.getState();
         rows = new CutRows(cut, currentRows);
         boolean isCreatedAfterCut = fields.hasCutPosition() && fields.getCutPosition() == 0;
         head = fields.setStoredState(state.toByteString())
@@ -131,7 +140,7 @@ public final class GroupExport {
         GroupExport export = new GroupExport(query.getCutEpoch(), currentState, currentRows);
         return query.getOmitsContents()
                 ? export.head
-                : export.readChunk(query.getPageToken(), _ -> false)
+                : export.readChunk(query.getPageToken(), _ -> false, _ -> {})
                         .mergeFrom(export.head)
                         .build();
     }
@@ -141,10 +150,22 @@ public final class GroupExport {
         return head;
     }
 
-    /** Returns a chunk without the head. A hash of the keys chooses its end, so a change leaves most other chunks as they were. */
-    public GroupChunk readSmallChunk(ByteString pageToken) {
-        return readChunk(pageToken, row -> byteCount >= MIN_SMALL_CHUNK_BYTES && isBoundary(row))
-                .build();
+    /**
+     * Returns a chunk without the head. A hash of the keys chooses its end, so a change leaves most other chunks as they were.
+     *
+     * @param requireBytes gets the total heap size of the chunk's messages before each is read or decoded. If it throws, the
+     *     export retains no row, and the call may be repeated
+     */
+    public GroupChunk readSmallChunk(ByteString pageToken, LongConsumer requireBytes) {
+        try {
+            return readChunk(pageToken, row -> byteCount >= MIN_SMALL_CHUNK_BYTES && isBoundary(row), requireBytes)
+                    .build();
+        } catch (RuntimeException exception) {
+            slice.clear();
+            throw exception;
+        } finally {
+            chunk = GroupChunk.newBuilder();
+        }
     }
 
     private static boolean isBoundary(Row row) {
@@ -184,16 +205,23 @@ public final class GroupExport {
         return pageToken.isEmpty() ? 0 : Iterables.indexOf(spaces, space -> space.containsKey(pageToken));
     }
 
-    private GroupChunk.Builder readChunk(ByteString pageToken, Predicate<Row> startsNextChunk) {
+    private GroupChunk.Builder readChunk(
+            ByteString pageToken, Predicate<Row> startsNextChunk, LongConsumer requireBytes) {
         seekToken(pageToken);
         chunk = GroupChunk.newBuilder();
         byteCount = 0;
         receiverCount = 0;
+        long messageHeapBytes = 0;
         for (int sliceCount = 0; spaceIndex < spaces.size(); ) {
             RowSpace space = spaces.get(spaceIndex);
             for (; !slice.isEmpty(); addRow(space, slice.remove())) {
                 if (isFull() || startsNextChunk.test(slice.element())) {
                     return chunk.setNextPageToken(slice.element().getKey());
+                }
+                if (space == RowSpace.OUTBOX_MESSAGES || space == RowSpace.DEAD_LETTERS) {
+                    messageHeapBytes +=
+                            estimateMessageHeapBytes(space, slice.element().getValue());
+                    requireBytes.accept(messageHeapBytes);
                 }
             }
             KeyRange range = space.encodeRange(KeyRanges.ALL_KEYS);
@@ -204,12 +232,32 @@ public final class GroupExport {
             } else if (sliceCount++ == MAX_SLICES_PER_CHUNK) {
                 return chunk.setNextPageToken(startKey);
             } else {
+                boolean hasMessages = hasMessages(space);
+                if (hasMessages) {
+                    requireBytes.accept(messageHeapBytes + MAX_MESSAGE_SLICE_BYTES);
+                }
                 CutRows.Slice next = rows.readSlice(KeyRanges.createRange(startKey, range.getEnd()));
                 slice.addAll(next.rows());
                 sliceEnd = next.endKey();
+                if (hasMessages) {
+                    requireBytes.accept(messageHeapBytes
+                            + slice.stream().mapToLong(Row::getSerializedSize).sum());
+                }
             }
         }
         return chunk;
+    }
+
+    private boolean hasMessages(RowSpace space) {
+        return (space == RowSpace.OUTBOX_MESSAGES && state.getOutboxMessageCount() > 0)
+                || (space == RowSpace.DEAD_LETTERS && state.getDeadLetterCount() > 0);
+    }
+
+    private static long estimateMessageHeapBytes(RowSpace space, ByteString value) {
+        long fieldCount = EncodedFields.countFields(
+                value,
+                space == RowSpace.DEAD_LETTERS ? StoredDeadLetter.getDescriptor() : OutboxMessage.getDescriptor());
+        return (long) MESSAGE_COPY_COUNT * value.size() + EncodedFields.HEAP_BYTES_PER_FIELD * fieldCount;
     }
 
     /** Keeps the rest of the slice if the token is within it. */

@@ -8,8 +8,11 @@ import static io.kopra.core.transaction.TestCalls.createRestoreChunk;
 import static io.kopra.core.transaction.TestCalls.createSend;
 import static io.kopra.core.transaction.TestCalls.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.kopra.api.EncodedFields;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
@@ -22,6 +25,7 @@ import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
@@ -29,10 +33,17 @@ import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.EncodedQueueMessage;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxCleanup;
+import io.kopra.core.proto.StoredDeadLetter;
+import io.kopra.junit.KnownBug;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupCutsTest {
     private static final String LARGE_VALUE = "v".repeat(300 << 10);
@@ -92,6 +103,65 @@ class BackupCutsTest {
 
         group.submitCall(createCall(createGroupDelete()));
         assertThat(group.reservedBytes).isGreaterThan(2_000L * Limits.ROW_OVERHEAD_BYTES);
+    }
+
+    /** An export calls {@code requireBytes} before the scan, after it, and before decoding. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void exportReservesMemoryForADeadLetterAndCanBeRepeatedAfterARefusal(int refusedCallNumber) {
+        int stepCount = 1_000;
+        StoredDeadLetter letter = storeDeadLetter(stepCount);
+        GroupExport export = new GroupExport(0, group.state, group);
+        List<Long> requiredSizes = new ArrayList<>();
+
+        assertThatThrownBy(() -> export.readSmallChunk(ByteString.EMPTY, byteCount -> {
+                    requiredSizes.add(byteCount);
+                    if (requiredSizes.size() == refusedCallNumber) {
+                        throw new IllegalStateException("byteCount is unavailable");
+                    }
+                }))
+                .hasMessage("byteCount is unavailable");
+        GroupChunk chunk = export.readSmallChunk(ByteString.EMPTY, requiredSizes::add);
+
+        assertThat(chunk.getMessagesCount()).isEqualTo(1);
+        assertThat(chunk.getMessages(0).getDeadLetter()).isEqualTo(letter.getDeadLetter());
+        assertThat(requiredSizes.getFirst()).isGreaterThan(Limits.MAX_TRANSACTION_BYTES);
+        assertThat(requiredSizes.getLast()).isBetween(2L * stepCount * EncodedFields.HEAP_BYTES_PER_FIELD, 1L << 20);
+    }
+
+    /** A query has no reservation, so it may only copy the encoded message. */
+    @Test
+    @KnownBug(name = "large_messages_fail_file_backup", failure = "allocatedBytes")
+    void exportQueryKeepsADeadLetterEncoded() {
+        int encodedBytes = storeDeadLetter(50_000).getSerializedSize();
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        Supplier<ByteString> query = () -> GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group)
+                .toByteString();
+        // The first call loads the classes.
+        ByteString _ = query.get();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        ByteString _ = query.get();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                .as("allocatedBytes")
+                .isLessThan(4L * encodedBytes);
+    }
+
+    private StoredDeadLetter storeDeadLetter(int stepCount) {
+        StoredDeadLetter.Builder letter = StoredDeadLetter.newBuilder();
+        for (int index = 0; index < stepCount; index++) {
+            letter.getDeadLetterBuilder()
+                    .getMessageBuilder()
+                    .getConditionalWriteBuilder()
+                    .addStepsBuilder()
+                    .getMutationBuilder()
+                    .setDelete(encodeText("key"));
+        }
+        EntryBuilder entry = new EntryBuilder(group.createContext());
+        Inbox.storeDeadLetter(letter.build(), 0, entry);
+        group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
+        return letter.build();
     }
 
     @Test
@@ -199,7 +269,7 @@ class BackupCutsTest {
         GroupExport export = new GroupExport(cutEpoch, group.state, group);
         GroupChunk.Builder merged = export.getHead().toBuilder();
         do {
-            GroupChunk chunk = export.readSmallChunk(merged.getNextPageToken());
+            GroupChunk chunk = export.readSmallChunk(merged.getNextPageToken(), _ -> {});
             merged.clearNextPageToken().mergeFrom(chunk);
         } while (!merged.getNextPageToken().isEmpty());
         return merged.clearCutPosition().build();

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the threads of backup tasks this node's rows and its bulk bandwidth, both of which the event loop owns. */
@@ -80,8 +81,8 @@ public final class NodeTaskHost implements TaskHost {
         }
 
         @Override
-        public GroupChunk readChunk(ByteString pageToken) {
-            return replica.export().readSmallChunk(pageToken);
+        public GroupChunk readChunk(ByteString pageToken, LongConsumer requireBytes) {
+            return replica.export().readSmallChunk(pageToken, requireBytes);
         }
 
         @Override

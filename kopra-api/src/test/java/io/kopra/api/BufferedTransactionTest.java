@@ -200,6 +200,22 @@ class BufferedTransactionTest {
     }
 
     @Test
+    void fetchesNoDeletedRowAgainBehindARowThatItPuts() {
+        List<Row> fetchedRows = new ArrayList<>();
+        BufferedTransaction purge = createTransactionOnThousandRows(fetchedRows);
+
+        for (int pageIndex = 0; pageIndex < 100; pageIndex++) {
+            purge.putLong(KEY, pageIndex);
+            purge.scanPage(Scan.newBuilder().setLimit(11).build()).getRowsList().stream()
+                    .skip(1)
+                    .forEach(row -> purge.deleteRow(Key.fromBytes(row.getKey())));
+        }
+
+        assertThat(purge.getWrites().getMutationsCount()).isEqualTo(1_001);
+        assertThat(fetchedRows.size()).isLessThanOrEqualTo(1_100);
+    }
+
+    @Test
     void fetchesEachRowOnceInAScanAcrossRewrittenRows() {
         List<Row> fetchedRows = new ArrayList<>();
         BufferedTransaction rewrite = createTransactionOnThousandRows(fetchedRows);

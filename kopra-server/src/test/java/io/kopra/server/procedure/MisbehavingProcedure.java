@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -82,6 +83,8 @@ public final class MisbehavingProcedure implements Procedure {
             case "allocate-matrix" -> retained.add(new int[4096][4096]);
             case "allocate-empty-rows" -> retained.add(new long[2048][2048][0][]);
             case "allocate-negative-rows" -> retained.add(new int[1 << 24][-1]);
+            case "allocate-arrays-recursively" -> retained.add(createTree(10, true));
+            case "allocate-objects-recursively" -> retained.add(createTree(21, false));
             case "allocate-in-library" -> retained.add(ByteBuffer.allocate(1 << 30));
             case "allocate-repeatedly" -> {
                 while (true) {
@@ -136,5 +139,12 @@ public final class MisbehavingProcedure implements Procedure {
             }
             default -> {}
         }
+    }
+
+    private static Object createTree(int depth, boolean hasArrays) {
+        if (depth == 0) {
+            return hasArrays ? new long[8_000] : new Object();
+        }
+        return Map.entry(createTree(depth - 1, hasArrays), createTree(depth - 1, hasArrays));
     }
 }

@@ -5,6 +5,7 @@ import static io.kopra.server.Fixtures.waitUntil;
 import static io.kopra.server.procedure.MisbehavingProcedure.COUNT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
@@ -21,6 +22,7 @@ import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
 import io.kopra.core.transaction.IsolationRequiredException;
 import io.kopra.core.transaction.ProcedureAbortedException;
+import io.kopra.junit.KnownBug;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -154,6 +156,7 @@ class SupervisedProcedureTest {
                 "allocate-array",
                 "allocate-matrix",
                 "allocate-empty-rows",
+                "allocate-arrays-recursively",
                 "allocate-negative-rows",
                 "allocate-repeatedly",
                 "allocate-garbage"
@@ -161,6 +164,14 @@ class SupervisedProcedureTest {
     void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {
         assertThatThrownBy(() -> executeCall(action, false)).isInstanceOf(IsolationRequiredException.class);
         assertThat(LIMITS.addAllocatedBytes(0)).isTrue();
+    }
+
+    @Test
+    @KnownBug(name = "recursive_allocation_ends_node", failure = "the failure of the recursive call")
+    void stopsARecursionThatAllocatesTooManyObjects() {
+        assertThat(catchThrowable(() -> executeCall("allocate-objects-recursively", false)))
+                .as("the failure of the recursive call")
+                .isInstanceOf(IsolationRequiredException.class);
     }
 
     @Test

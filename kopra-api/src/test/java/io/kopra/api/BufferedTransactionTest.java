@@ -11,6 +11,7 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TemplatePart;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -213,6 +214,21 @@ class BufferedTransactionTest {
 
         assertThat(purge.getWrites().getMutationsCount()).isEqualTo(1_001);
         assertThat(fetchedRows.size()).isLessThanOrEqualTo(1_100);
+    }
+
+    @Test
+    @KnownBug(name = "own_deletes_exhaust_read_limit", failure = "the count of fetched rows")
+    void fetchesNoDeletedRowAgainBehindAnUnchangedRow() {
+        List<Row> fetchedRows = new ArrayList<>();
+        BufferedTransaction purge = createTransactionOnThousandRows(fetchedRows);
+
+        for (int pageIndex = 0; pageIndex < 100; pageIndex++) {
+            purge.scanPage(Scan.newBuilder().setLimit(11).build()).getRowsList().stream()
+                    .skip(1)
+                    .forEach(row -> purge.deleteRow(Key.fromBytes(row.getKey())));
+        }
+
+        assertThat(fetchedRows.size()).as("the count of fetched rows").isLessThanOrEqualTo(1_100);
     }
 
     @Test

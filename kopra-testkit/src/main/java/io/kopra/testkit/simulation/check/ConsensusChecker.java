@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one group's log from the durable records and the messages of its voters. An entry is <i>chosen</i> once a
- * majority has durably accepted it in one ballot; whatever a voter treats as committed must be chosen.
+ * majority has durably accepted it in one ballot; whatever a voter treats as committed must be chosen. Only
+ * {@link #revokeUnobservedVotes} removes a chosen entry.
  */
 final class ConsensusChecker {
     static final Comparator<Ballot> BALLOT_ORDER = Comparator.comparingInt(Ballot::getRound)
@@ -46,10 +47,16 @@ final class ConsensusChecker {
 
     private record ChosenEntry(Entry entry, Ballot ballot) {}
 
+    /** A vote in WAL batch {@code sequence}, and the value in {@link BallotVotes#castPositions} before it. */
+    private record CastVote(long sequence, Ballot ballot, long epoch, long previousPosition) {}
+
     /** The entries of one ballot, and by member and epoch the highest position that was accepted in it. */
     private static final class BallotVotes {
         final Map<Long, Entry> entries = new HashMap<>();
         final Map<Integer, Map<Long, Long>> positions = new HashMap<>();
+
+        /** Like {@link #positions}, but includes the votes that were withdrawn after a rollback. */
+        final Map<Integer, Map<Long, Long>> castPositions = new HashMap<>();
 
         long getPosition(int memberId) {
             return positions.getOrDefault(memberId, Map.of()).values().stream().reduce(0L, Math::max);
@@ -64,11 +71,17 @@ final class ConsensusChecker {
     /** By member and WAL sequence, the image before that batch changed it. */
     private final Map<Integer, NavigableMap<Long, VoterImage>> earlierImages = new HashMap<>();
 
+    /** By member, the votes in its WAL, in sequence order. */
+    private final Map<Integer, List<CastVote>> castVotes = new HashMap<>();
+
     private final Map<Ballot, BallotVotes> votesByBallot = new TreeMap<>(BALLOT_ORDER);
     private final List<ChosenEntry> chosenEntries = new ArrayList<>();
     private final Consumer<Entry> onChosen;
     private long announcedPosition;
     private long stablePosition;
+
+    /** The WAL sequence of the batch whose records are being checked. */
+    private long batchSequence;
 
     ConsensusChecker(String groupId, ShardEpochs epochs, CommitRuleChecker commitRule, Consumer<Entry> onChosen) {
         this.commitRule = commitRule;
@@ -80,6 +93,10 @@ final class ConsensusChecker {
     /** Returns the highest position that any node has shown to be committed. */
     long getAnnouncedPosition() {
         return announcedPosition;
+    }
+
+    long getChosenPosition() {
+        return chosenEntries.size();
     }
 
     /** Records that {@code source} treats {@code position} as committed. */
@@ -225,6 +242,11 @@ final class ConsensusChecker {
                     }
                 });
         votes.positions.computeIfAbsent(memberId, _ -> new HashMap<>()).merge(epoch, voter.lastPosition, Math::max);
+        Map<Long, Long> castPositions = votes.castPositions.computeIfAbsent(memberId, _ -> new HashMap<>());
+        castVotes
+                .computeIfAbsent(memberId, _ -> new ArrayList<>())
+                .add(new CastVote(batchSequence, ballot, epoch, castPositions.getOrDefault(epoch, 0L)));
+        castPositions.merge(epoch, voter.lastPosition, Math::max);
         commitRule.recordAccept(epochs.getSite(memberId), ballot, voter.lastPosition);
         long majorityPosition = epochs.computeMajorityPosition(votes.positions);
         for (long position = chosenEntries.size() + 1L; position <= majorityPosition; position++) {
@@ -255,13 +277,43 @@ final class ConsensusChecker {
 
     /** Called before the member's batch {@code sequence} changes its replica. */
     void saveImage(int memberId, long sequence) {
+        batchSequence = sequence;
         earlierImages
                 .computeIfAbsent(memberId, _ -> new TreeMap<>())
                 .computeIfAbsent(sequence, _ -> getVoter(memberId).copyImage());
     }
 
+    /**
+     * Revokes the member's votes in the batches after {@code lastSequence}, which are lost and whose sync no process
+     * observed. An unannounced entry stops being chosen if it has a majority with those votes and none without them.
+     * Called before {@link #rollBackImage}.
+     */
+    void revokeUnobservedVotes(int memberId, long lastSequence) {
+        long previousMajorityPosition = computeCastMajorityPosition();
+        List<CastVote> memberVotes = castVotes.getOrDefault(memberId, List.of());
+        while (!memberVotes.isEmpty() && memberVotes.getLast().sequence > lastSequence) {
+            CastVote vote = memberVotes.removeLast();
+            BallotVotes votes = getVotes(vote.ballot);
+            requireNonNull(votes.castPositions.get(memberId)).put(vote.epoch, vote.previousPosition);
+            requireNonNull(votes.positions.get(memberId)).merge(vote.epoch, vote.previousPosition, Math::min);
+        }
+        long retainedPosition = Math.max(announcedPosition, computeCastMajorityPosition());
+        if (retainedPosition < chosenEntries.size() && previousMajorityPosition >= chosenEntries.size()) {
+            chosenEntries.subList((int) retainedPosition, chosenEntries.size()).clear();
+        }
+    }
+
+    /** Returns the highest position that has a majority in any ballot, including withdrawn votes. */
+    private long computeCastMajorityPosition() {
+        return votesByBallot.values().stream()
+                .mapToLong(votes -> epochs.computeMajorityPosition(votes.castPositions))
+                .max()
+                .orElse(0);
+    }
+
     /** The member's disk has lost the batches after {@code lastSequence}. */
     void rollBackImage(int memberId, long lastSequence) {
+        castVotes.getOrDefault(memberId, new ArrayList<>()).removeIf(vote -> vote.sequence > lastSequence);
         SortedMap<Long, VoterImage> lostImages =
                 earlierImages.getOrDefault(memberId, new TreeMap<>()).tailMap(lastSequence + 1);
         if (!lostImages.isEmpty()) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * message does to the version before it, which makes the history serializable in log order.
  */
 final class GroupHistory {
+    /** Reverts one change that the entry at {@code position} made to the queues. */
+    private record QueueUndo(long position, Runnable action) {}
+
     private final String groupId;
     private final ActionRegistry registry;
     private final QueueChecker queueChecker;
@@ -33,6 +36,7 @@ final class GroupHistory {
     private final Map<Long, Long> positionsById = new HashMap<>();
     private final Map<Long, ErrorCode> refusalsById = new HashMap<>();
     private final NavigableSet<Long> deletionPositions = new TreeSet<>();
+    private final List<QueueUndo> queueUndoLog = new ArrayList<>();
 
     GroupHistory(String groupId, ActionRegistry registry, QueueChecker queueChecker) {
         this.groupId = groupId;
@@ -79,7 +83,7 @@ final class GroupHistory {
         boolean isDeletion = commit != null && commit.hasDeleteGroup();
         if (isDeletion) {
             deletionPositions.add(getLastPosition());
-            queueChecker.discardOwnMessages(groupId);
+            recordQueueUndo(queueChecker.discardOwnMessages(groupId));
         }
         requireTrue(
                 isDeletion ? version.deadLetters().isEmpty() : !entry.removesAllDeadLetters(),
@@ -91,7 +95,7 @@ final class GroupHistory {
         if (entry.ledgerActionId() != 0) {
             Action action = getAction(entry.ledgerActionId());
             if (commit == null) {
-                queueChecker.consumeMessage(groupId, action);
+                recordQueueUndo(queueChecker.consumeMessage(groupId, action));
                 requireTrue(
                         !previous.state().getIsDeleted(),
                         "deleted receiver",
@@ -121,7 +125,7 @@ final class GroupHistory {
                     action.id(),
                     groupId);
             expectedRows = previous.executeAction(action);
-            queueChecker.enqueueMessages(groupId, action);
+            recordQueueUndo(queueChecker.enqueueMessages(groupId, action));
         }
         requireTrue(
                 version.rows().equals(expectedRows),
@@ -131,6 +135,22 @@ final class GroupHistory {
                 groupId,
                 entry.ledgerActionId());
         checkDeadLetters(entry, commit, previous);
+    }
+
+    /** Reverts the entries after {@code lastPosition}, which are no longer chosen. */
+    void truncateEntries(long lastPosition) {
+        while (!queueUndoLog.isEmpty() && queueUndoLog.getLast().position > lastPosition) {
+            queueUndoLog.removeLast().action.run();
+        }
+        while (getLastPosition() > lastPosition) {
+            versions.removeLast();
+        }
+        positionsById.values().removeIf(position -> position > lastPosition);
+        deletionPositions.tailSet(lastPosition, false).clear();
+    }
+
+    private void recordQueueUndo(Runnable action) {
+        queueUndoLog.add(new QueueUndo(getLastPosition(), action));
     }
 
     private void checkCommit(CommitRequest commit, GroupVersion version) {
@@ -174,7 +194,7 @@ final class GroupHistory {
             DeadLetter deadLetter =
                     DecodedEntry.decodeDeadLetter(entry.addedDeadLetter().getValue());
             Action action = getAction(Action.decodeActionId(deadLetter.getMessage()));
-            queueChecker.consumeMessage(groupId, action);
+            recordQueueUndo(queueChecker.consumeMessage(groupId, action));
             requireTrue(
                     previous.state().getIsDeleted() || previous.isBlocked(action),
                     "dead letter",

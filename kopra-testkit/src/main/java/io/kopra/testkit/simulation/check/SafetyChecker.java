@@ -106,6 +106,13 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     @Override
     public void onBatchesLost(Machine machine, long lastSequence) {
         int memberId = machine.getData().getMemberId();
+        // Only this case equals a torn write. After any other loss, the node must fetch its votes from its peers.
+        if (machine.hasDiskProof() && machine.getData().getObservedSequence() <= lastSequence) {
+            for (GroupChecks checks : checksByGroupId.values()) {
+                checks.consensus.revokeUnobservedVotes(memberId, lastSequence);
+                checks.history.truncateEntries(checks.consensus.getChosenPosition());
+            }
+        }
         checksByGroupId.values().forEach(checks -> checks.consensus.rollBackImage(memberId, lastSequence));
         termChecker.rollBackTerms(memberId, lastSequence);
         NavigableMap<Long, ShardMap> maps = Objects.requireNonNull(durableMaps.get(memberId));

@@ -44,6 +44,7 @@ public final class MachineData {
     private NodeRecord nodeRecord = NodeRecord.getDefaultInstance();
     private Condition condition = Condition.INTACT;
     private int lossCount;
+    private long observedSequence;
 
     /** From sequence 1 on. */
     private final List<WalBatch> durableBatches = new ArrayList<>();
@@ -65,6 +66,15 @@ public final class MachineData {
                 : nodeRecord.getRunsList().getLast().getRunId();
     }
 
+    /** Returns the sequence of the last batch whose sync callback has started or that a recovery has kept. */
+    public long getObservedSequence() {
+        return observedSequence;
+    }
+
+    void recordObservedSync(long sequence) {
+        observedSequence = sequence;
+    }
+
     public boolean isIntact() {
         return condition == Condition.INTACT;
     }
@@ -84,6 +94,7 @@ public final class MachineData {
         nodeRecord = NodeRecord.getDefaultInstance();
         condition = Condition.INTACT;
         lossCount = 0;
+        observedSequence = 0;
         durableBatches.clear();
         return release;
     }
@@ -149,6 +160,7 @@ public final class MachineData {
             discardBatchesAfter((int) keptCount);
         }
         replayedBatches.forEach(this::recordDurableBatch);
+        observedSequence = recoveredSequence;
         if (lossCount > 0) {
             condition = Condition.MAY_REPORT_LOSS;
         } else if (condition == Condition.TAMPERED) {

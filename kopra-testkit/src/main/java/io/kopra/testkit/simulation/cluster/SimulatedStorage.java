@@ -124,7 +124,10 @@ final class SimulatedStorage implements Storage {
         }
         for (Submission submission : submissions) {
             machine.getData().recordDurableBatch(submission.batch.sequence(), submission.batch.records());
-            process.postEvent(submission.onSynced);
+            process.postEvent(() -> {
+                machine.getData().recordObservedSync(submission.batch.sequence());
+                submission.onSynced.run();
+            });
             unapplied.add(submission);
         }
         isAppending = false;

@@ -152,6 +152,65 @@ class ConsensusCheckerTest {
         checker.announcePosition(2, "test");
     }
 
+    @Test
+    void revokesEntryWhoseMajorityNeededAnUnobservedVote() {
+        acceptInBatch(0, 1, 1);
+        acceptInBatch(1, 1, 1);
+        loseUnobservedBatches(1, 0);
+        acceptInBatch(0, 2, 1);
+        assertThat(checker.getChosenPosition()).isZero();
+        assertViolates("commit without majority", () -> checker.announcePosition(1, "test"));
+        accept(2, 3, RIVAL_ENTRY);
+    }
+
+    @Test
+    void retainsAnnouncedEntryAfterLossOfAnUnobservedVote() {
+        acceptInBatch(0, 1, 1);
+        acceptInBatch(1, 1, 1);
+        checker.announcePosition(1, "test");
+        loseUnobservedBatches(1, 0);
+        assertViolates("agreement", () -> accept(2, 3, RIVAL_ENTRY));
+    }
+
+    @Test
+    void retainsEntryWhoseMajorityIncludesALostObservedVote() {
+        acceptInBatch(0, 1, 1);
+        acceptInBatch(1, 1, 1);
+        acceptInBatch(2, 1, 1);
+        checker.rollBackImage(0, 0);
+        loseUnobservedBatches(1, 0);
+        assertViolates("agreement", () -> accept(2, 3, RIVAL_ENTRY));
+    }
+
+    @Test
+    void retainsEntryAfterLossOfARepeatedVote() {
+        acceptInBatch(0, 1, 1);
+        acceptInBatch(1, 1, 1);
+        acceptInBatch(1, 2, 1);
+        loseUnobservedBatches(1, 1);
+        assertViolates("agreement", () -> accept(2, 3, RIVAL_ENTRY));
+    }
+
+    @Test
+    void retainsEntryWithAMajorityInAnotherBallot() {
+        acceptInBatch(0, 1, 1);
+        acceptInBatch(1, 1, 1);
+        acceptInBatch(0, 2, 2);
+        acceptInBatch(2, 1, 2);
+        loseUnobservedBatches(1, 0);
+        assertViolates("agreement", () -> accept(2, 3, RIVAL_ENTRY));
+    }
+
+    private void acceptInBatch(int memberId, long sequence, int round) {
+        checker.saveImage(memberId, sequence);
+        accept(memberId, round, FIRST_ENTRY);
+    }
+
+    private void loseUnobservedBatches(int memberId, long lastSequence) {
+        checker.revokeUnobservedVotes(memberId, lastSequence);
+        checker.rollBackImage(memberId, lastSequence);
+    }
+
     private void startJoinAtSiteTwo() {
         epochs.addRecord(Shard.newBuilder()
                 .setEpoch(2)

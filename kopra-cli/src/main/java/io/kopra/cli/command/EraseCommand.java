@@ -55,6 +55,7 @@ final class EraseCommand implements KopraCommand {
                         + Text.escapeText(shardMap.getSites(site).getName()));
                 failures.addAll(eraseSite(admin, shardMap, site));
             }
+            failures.addAll(describeKeptShards(shardMap));
             if (!failures.isEmpty()) {
                 throw new CommandException(
                         "UNAVAILABLE",
@@ -64,6 +65,15 @@ final class EraseCommand implements KopraCommand {
             return CommandResult.createSuccess(
                     Map.of("node_count", shardMap.getMembersCount()), "Erased the deleted data of every node");
         }
+    }
+
+    /** No deletion reaches the shards that a member keeps after its release from them. */
+    static List<String> describeKeptShards(ShardMap shardMap) {
+        return shardMap.getMembersList().stream()
+                .filter(Member::getKeepsRecoveredData)
+                .map(member -> "Node " + member.getNodeName()
+                        + " keeps its copy of the recovered shards until it is removed. Delete its set-aside/ then")
+                .toList();
     }
 
     /** Returns the failures. */

@@ -14,6 +14,7 @@ import io.kopra.api.proto.SetPlacement;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import java.util.List;
@@ -160,6 +161,44 @@ class LaggingRowsScenarioTest {
         deliverMessages.run();
 
         assertCountAtFullSites(WRITE_COUNT + 2);
+    }
+
+    @Test
+    @KnownBug(name = "recover_releases_demoted_former_voter", failure = "the count after the recovery")
+    void majorityRecoveryUsesTheRowsOfAFormerVoterThatMissedItsDemotion() {
+        commitPlacement("a", "c");
+        commitWrites();
+        script.runFor(LEASE_NANOS);
+        Runnable deliverMessages = script.dropMessages(
+                sent -> sent.body().groupId().equals(groupId) && (sent.senderSite() == A || sent.receiverSite() == A));
+        commitPlacement("b", "c");
+        script.runFor(5 * LEASE_NANOS);
+        Runnable deliverCopiesOfA = dropCopyReplies(A);
+        Runnable deliverCopiesOfC = dropCopyReplies(C);
+        Runnable deliverCopiesOfB = dropCopyReplies(B);
+        String demotedGroupId = groupId;
+        groupId = ScriptedCluster.listGroupIds(200).stream()
+                .filter(id -> !id.equals(demotedGroupId)
+                        && Shards.computeShard(id, getLatestMap().getShardsCount())
+                                == ShardRecords.computeSystemShard(getLatestMap()))
+                .findFirst()
+                .orElseThrow();
+        // The copy of this second group keeps the join open.
+        commitPlacement("a", "c");
+        commitWrites();
+        Machine spare = startMoveOfSystemShard();
+        deliverCopiesOfB.run();
+        deliverCopiesOfC.run();
+        script.runUntil(() -> getCopiedBytes(spare) > (WRITE_COUNT - 1) * PADDING_BYTES);
+
+        loseAndRecoverMajority();
+        deliverCopiesOfA.run();
+        deliverMessages.run();
+
+        script.awaitSettledMembers();
+        assertThat(script.readCount(demotedGroupId, C))
+                .as("the count after the recovery")
+                .isEqualTo(WRITE_COUNT);
     }
 
     private void loseAndRecoverMajority() {

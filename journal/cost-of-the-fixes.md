@@ -33,3 +33,10 @@ The same commands and method, with 8bee88b1, on a machine whose host was contend
 | `mail-write` | 2,457; 2,616; 2,608 | 2,395; 2,424; 2,528 | 7% lower |
 
 The ranges overlap only through 0.2.0's first, most contended run. The difference was not traced to a fix. Latency followed the host: 6 to 99% of `mail`'s writes were in budget with 0.2.0, and 87 to 99% with 8bee88b1.
+
+The comparison was repeated with 9077acc4, on a quieter host. Every run verified, none failed a request, and at least 99.4% of the writes were in budget.
+
+| `kopra bench` | 0.2.0 | 9077acc4 | Medians |
+|---|---|---|---|
+| `mail` | 10,007; 10,021; 9,777 | 9,499; 9,267; 9,279 | 7% lower |
+| `mail-write` | 3,247; 3,305; 3,474 | 3,595; 2,913; 3,260 | Within the spread |

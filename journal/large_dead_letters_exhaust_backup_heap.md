@@ -24,3 +24,5 @@ processes, `create`, `verify` and `restore` succeed with 30 groups on one site a
 
 **Open.** [large_messages_fail_file_backup](large_messages_fail_file_backup.md). From reading, and not reproduced: the commit of a cancelled restore stays in
 flight after its reservation has ended, bounded only by the [64 MiB of encoded bytes](restore_exceeds_own_client_limit.md).
+
+A later tester measured the cost: a file backup of 1,500 small groups that use queues, with a heap of 540 MiB, took 20 to 21 s instead of 6 to 7 s, in two runs each.

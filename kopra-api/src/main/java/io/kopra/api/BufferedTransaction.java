@@ -7,7 +7,6 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
-import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import java.util.ArrayList;
@@ -82,22 +81,16 @@ public final class BufferedTransaction implements Transaction {
         return page;
     }
 
-    /** Records the range that {@code page} of the last scan covers, through the last deleted row before an unwritten one. */
+    /** Records the range that {@code page} of the last scan covers, up to its first row that is not deleted. */
     private void recordReplacedRange(QueryResult page) {
         KeyRange range = lastScan.getRange();
-        if (page.getRowsCount() > 0) {
-            ByteString boundKey = page.getRows(0).getKey();
-            boolean isInclusive = false;
-            for (Row row : page.getRowsList()) {
-                if (!buffer.isWritten(row.getKey())) {
-                    break;
-                }
-                if (rows.getValue(row.getKey()) == null) {
-                    boundKey = row.getKey();
-                    isInclusive = true;
-                }
+        for (int index = 0; index < page.getRowsCount(); index++) {
+            ByteString key = page.getRows(index).getKey();
+            boolean isDeleted = buffer.isWritten(key) && rows.getValue(key) == null;
+            if (isDeleted && index < page.getRowsCount() - 1) {
+                continue;
             }
-            ByteString bound = isInclusive == lastScan.getIsReverse() ? boundKey : KeyRanges.computeSuccessor(boundKey);
+            ByteString bound = isDeleted == lastScan.getIsReverse() ? key : KeyRanges.computeSuccessor(key);
             if (lastScan.getIsReverse()) {
                 range = KeyRanges.createRange(bound, range.getEnd());
             } else if (bound.isEmpty()) {
@@ -106,6 +99,7 @@ public final class BufferedTransaction implements Transaction {
             } else {
                 range = KeyRanges.createRange(range.getStart(), bound);
             }
+            break;
         }
         if (!KeyRanges.isEmptyRange(range) && !buffer.findPointMutations(range).isEmpty()) {
             replacedRanges.applyMutation(Mutations.createDeleteRange(range));

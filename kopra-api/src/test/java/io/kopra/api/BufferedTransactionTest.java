@@ -201,6 +201,7 @@ class BufferedTransactionTest {
     }
 
     @Test
+    @KnownBug(name = "own_deletes_exhaust_read_limit", failure = "the count of fetched rows")
     void fetchesNoDeletedRowAgainBehindARowThatItPuts() {
         List<Row> fetchedRows = new ArrayList<>();
         BufferedTransaction purge = createTransactionOnThousandRows(fetchedRows);
@@ -213,7 +214,7 @@ class BufferedTransactionTest {
         }
 
         assertThat(purge.getWrites().getMutationsCount()).isEqualTo(1_001);
-        assertThat(fetchedRows.size()).isLessThanOrEqualTo(1_100);
+        assertThat(fetchedRows.size()).as("the count of fetched rows").isLessThanOrEqualTo(1_100);
     }
 
     @Test

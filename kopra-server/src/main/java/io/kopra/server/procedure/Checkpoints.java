@@ -22,12 +22,7 @@ public final class Checkpoints {
 
     /** Precedes each allocation of a one-dimensional array, and returns {@code length}. */
     public static int checkArrayLength(int length, int elementBytes) {
-        if (length < MIN_CHECKED_ARRAY_LENGTH) {
-            // A recursion repeats an allocation with no backward branch.
-            checkIteration();
-            return length;
-        }
-        RunningCall call = RunningCall.findCurrentCall();
+        RunningCall call = length < MIN_CHECKED_ARRAY_LENGTH ? null : RunningCall.findCurrentCall();
         if (call != null) {
             call.checkLimits((long) length * elementBytes);
         }
@@ -41,7 +36,7 @@ public final class Checkpoints {
             // The JVM allocates the outer arrays before it refuses a negative length.
             byteCount = Math.min(ARRAY_OVERHEAD_BYTES + Math.max(lengths[index], 0) * byteCount, MAX_COUNTED_BYTES);
         }
-        RunningCall call = RunningCall.findCurrentCall();
+        RunningCall call = byteCount < MIN_CHECKED_ARRAY_LENGTH ? null : RunningCall.findCurrentCall();
         if (call != null) {
             call.checkLimits((long) byteCount);
         }

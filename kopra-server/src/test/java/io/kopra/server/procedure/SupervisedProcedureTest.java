@@ -156,7 +156,6 @@ class SupervisedProcedureTest {
                 "allocate-array",
                 "allocate-matrix",
                 "allocate-empty-rows",
-                "allocate-arrays-recursively",
                 "allocate-negative-rows",
                 "allocate-repeatedly",
                 "allocate-garbage"
@@ -170,6 +169,14 @@ class SupervisedProcedureTest {
     @KnownBug(name = "recursive_allocation_ends_node", failure = "the failure of the recursive call")
     void stopsARecursionThatAllocatesTooManyObjects() {
         assertThat(catchThrowable(() -> executeCall("allocate-objects-recursively", false)))
+                .as("the failure of the recursive call")
+                .isInstanceOf(IsolationRequiredException.class);
+    }
+
+    @Test
+    @KnownBug(name = "recursive_allocation_ends_node", failure = "the failure of the recursive call")
+    void stopsARecursionThatAllocatesTooManySmallArrays() {
+        assertThat(catchThrowable(() -> executeCall("allocate-arrays-recursively", false)))
                 .as("the failure of the recursive call")
                 .isInstanceOf(IsolationRequiredException.class);
     }

@@ -303,7 +303,7 @@ and the 24 had only 45 disk and membership faults, each of which waits for the l
 ## The fifth audit
 
 By a fifth model, which wrote none of the product, after the transport, the row store, the start-up rule and the takeover were replaced. It wrote its own recorder and
-checker, which are not in the repository. [guarantees.md](../docs/guarantees.md#result) has the final totals.
+checker, which are not in the repository. `docs/guarantees.md` of d09986c has the final totals.
 
 ### The workload
 

@@ -18,7 +18,7 @@ The release's product code is that of 1d900a43. It differs from 9077acc4 by the 
 | 55,000 | 9077acc4 | 0 |
 | 55,000 | 1d900a43 | 0 |
 
-Runs of a few hundred seeds had missed all that the large ones found. Testers of the last fixes found seven regressions, one of which [lost data](empty_key_hides_stored_rows.md) and had passed CI's tests.
+Runs of a few hundred seeds had missed all that the large ones found. Testers of the last fixes found six regressions, one of which [lost data](empty_key_hides_stored_rows.md) and had passed CI's tests.
 
 ## Leads that nobody has followed up
 

@@ -171,7 +171,7 @@ final class NodeInstance {
                 SystemClock.INSTANCE,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 storage,
-                MappedDiskProof.openProof(resources.getDataDirectory().getPath()),
+                MappedSyncWatermark.openWatermark(resources.getDataDirectory().getPath()),
                 network,
                 reactor.getWorkers(),
                 new DataLossHandler() {

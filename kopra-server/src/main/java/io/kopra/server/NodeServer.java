@@ -107,7 +107,7 @@ public final class NodeServer implements AutoCloseable {
         try {
             createInstance();
         } catch (DataDamageException e) {
-            setDataAside(e);
+            quarantineData(e);
             createInstance();
         }
     }
@@ -157,11 +157,11 @@ public final class NodeServer implements AutoCloseable {
             throw new IOException("Interrupted while the node was stopping", e);
         }
         if (instanceFailure.get() instanceof DataDamageException damage) {
-            setDataAside(damage);
+            quarantineData(damage);
         }
     }
 
-    private void setDataAside(DataDamageException damage) throws IOException {
+    private void quarantineData(DataDamageException damage) throws IOException {
         if (damage instanceof MemberRemovedException) {
             resources.getDataDirectory().deleteData();
             LOGGER.info("Deleted the data, except for any earlier set-aside/, and continuing as an empty node: "
@@ -169,6 +169,6 @@ public final class NodeServer implements AutoCloseable {
             return;
         }
         LOGGER.severe("Setting the data aside and continuing as an empty node: " + damage.getMessage());
-        resources.getDataDirectory().setDataAside(String.valueOf(damage.getMessage()));
+        resources.getDataDirectory().quarantineData(String.valueOf(damage.getMessage()));
     }
 }

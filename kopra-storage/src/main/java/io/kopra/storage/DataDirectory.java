@@ -181,7 +181,7 @@ public final class DataDirectory implements Closeable {
      *
      * @throws IOException without any change, if the data in the directory is no longer the data that was in use
      */
-    public synchronized void setDataAside(String reason) throws IOException {
+    public synchronized void quarantineData(String reason) throws IOException {
         checkNames();
         closeSubdirectories();
         Path dataPath = DurableFiles.createDirectories(getOpenPath().resolve(DATA_DIRECTORY));
@@ -193,7 +193,7 @@ public final class DataDirectory implements Closeable {
     }
 
     /**
-     * Like {@link #setDataAside}, but deletes the data. The next start finishes a partial deletion. Data that was set aside
+     * Like {@link #quarantineData}, but deletes the data. The next start finishes a partial deletion. Data that was set aside
      * earlier stays, because it may be the only copy of a commit.
      */
     public synchronized void deleteData() throws IOException {

@@ -58,7 +58,7 @@ class DataDirectoryTest {
         try (DataDirectory directory = DataDirectory.open(path)) {
             for (String name : new String[] {"first", "second", "third"}) {
                 Files.createFile(directory.createWalDirectory().resolve(name));
-                directory.setDataAside(name + " reason");
+                directory.quarantineData(name + " reason");
             }
             assertThat(directory.createWalDirectory()).isEmptyDirectory();
         }
@@ -73,8 +73,8 @@ class DataDirectoryTest {
     void removalThatSetsDataAsideKeepsTheEarlierData() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {
             Files.createFile(directory.createWalDirectory().resolve("only-copy"));
-            directory.setDataAside("given up by force-start");
-            directory.setDataAside("removed from the cluster");
+            directory.quarantineData("given up by force-start");
+            directory.quarantineData("removed from the cluster");
         }
         try (Stream<Path> files = Files.walk(path)) {
             assertThat(files).as("the files that are kept").anyMatch(file -> file.endsWith("only-copy"));
@@ -95,7 +95,7 @@ class DataDirectoryTest {
     @Test
     void deletesOnlyTheDataInUseAndCompletesAnInterruptedDeletion() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {
-            directory.setDataAside("earlier reason");
+            directory.quarantineData("earlier reason");
             Files.createFile(directory.createWalDirectory().resolve("segment"));
             directory.deleteData();
         }
@@ -112,7 +112,7 @@ class DataDirectoryTest {
     @Test
     void completesInterruptedSettingAside() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {
-            directory.setDataAside("earlier reason");
+            directory.quarantineData("earlier reason");
             Files.createFile(directory.createWalDirectory().resolve("outdated"));
             Files.createFile(path.resolve("data/REASON"));
         }

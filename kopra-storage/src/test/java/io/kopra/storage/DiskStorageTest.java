@@ -122,7 +122,7 @@ class DiskStorageTest {
         assertThat(fatalError.getNow(null)).isInstanceOf(DataDamageException.class);
 
         storage.close();
-        directory.setDataAside("corrupt row file");
+        directory.quarantineData("corrupt row file");
         openStorage();
         assertThat(lastSequence).isZero();
         assertThat(readRow(1)).isNull();
@@ -175,7 +175,7 @@ class DiskStorageTest {
         assertThat(readFiles(replacedPath).equals(expectedFiles))
                 .as("files are unchanged")
                 .isTrue();
-        assertThatThrownBy(() -> directory.setDataAside("reason")).hasMessageContaining("while in use");
+        assertThatThrownBy(() -> directory.quarantineData("reason")).hasMessageContaining("while in use");
         assertThat(readFiles(replacedPath).equals(expectedFiles))
                 .as("files are not set aside")
                 .isTrue();

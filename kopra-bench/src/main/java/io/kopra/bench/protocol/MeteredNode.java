@@ -8,7 +8,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.clock.SenderClock;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Environment;
-import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.environment.HeapSyncWatermark;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.model.NodeSettings;
@@ -88,7 +88,13 @@ final class MeteredNode implements Workers {
                 NodeSettings.Capacity.computeForHeap(HEAP_BYTES),
                 NodeSettings.ReadPolicy.ADAPTIVE);
         Environment environment = new Environment(
-                clock, new SplittableRandom(name.hashCode()), storage, new HeapDiskProof(), network, this, reason -> {
+                clock,
+                new SplittableRandom(name.hashCode()),
+                storage,
+                new HeapSyncWatermark(),
+                network,
+                this,
+                reason -> {
                     throw new IllegalStateException(reason);
                 });
         node = new Node(settings, environment, procedures);

@@ -229,7 +229,7 @@ public final class MembershipAdmin {
         String lastProgress = "";
         while (true) {
             View view = fetchView();
-            if (view.shardMap().getVersion() >= minVersion && ShardMaps.isSettled(view.shardMap())) {
+            if (view.shardMap().getVersion() >= minVersion && ShardMaps.isConverged(view.shardMap())) {
                 return view;
             }
             String progress = describeProgress(view);

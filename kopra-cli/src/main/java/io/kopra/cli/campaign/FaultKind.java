@@ -10,7 +10,7 @@ enum FaultKind {
     /** SIGKILL of every node of one site or more. */
     KILL_SITES,
     KILL_ALL,
-    /** SIGKILL of one node, several or all, which also lose their disk proofs as in a reboot. */
+    /** SIGKILL of one node, several or all, which also lose their sync watermarks as in a reboot. */
     REBOOT,
     /** SIGKILL of the leader of a busy group, and then of its successor. */
     KILL_LEADERS,

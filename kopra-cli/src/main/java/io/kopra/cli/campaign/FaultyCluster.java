@@ -2,7 +2,7 @@ package io.kopra.cli.campaign;
 
 import io.kopra.cli.cluster.LocalCluster;
 import io.kopra.cli.cluster.LocalNode;
-import io.kopra.server.MappedDiskProof;
+import io.kopra.server.MappedSyncWatermark;
 import io.kopra.testkit.history.Event.Failure;
 import io.kopra.testkit.history.Event.Outage;
 import io.kopra.testkit.history.Guarantee;
@@ -76,11 +76,11 @@ final class FaultyCluster {
     }
 
     /** Erases what killed nodes keep in their host's volatile memory. */
-    void deleteDiskProofs(List<LocalNode> targets) throws IOException {
+    void deleteSyncWatermarks(List<LocalNode> targets) throws IOException {
         for (LocalNode node : targets) {
             Path dataDirectory = cluster.getDataDirectory(node.name());
             if (Files.exists(dataDirectory)) {
-                MappedDiskProof.deleteProof(dataDirectory);
+                MappedSyncWatermark.deleteWatermark(dataDirectory);
             }
         }
     }

@@ -122,7 +122,7 @@ final class MemberFaults {
         members.allowRemoval(getMember(view, node));
         boolean isReboot = random.nextBoolean();
         if (isReboot) {
-            cluster.deleteDiskProofs(List.of(node));
+            cluster.deleteSyncWatermarks(List.of(node));
         }
         log.recordFault(kind, node.name() + (isReboot ? ", with a reboot" : ""));
         cluster.startNodes(List.of(node), false);

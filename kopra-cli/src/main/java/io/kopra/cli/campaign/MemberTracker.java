@@ -77,7 +77,7 @@ final class MemberTracker {
      * must hold a grant from every peer, since a peer grants only after it has compared its record with the member's disk.
      */
     synchronized boolean isSettled(View view) {
-        return ShardMaps.isSettled(view.shardMap())
+        return ShardMaps.isConverged(view.shardMap())
                 && view.shardMap().getMembersList().stream()
                         .noneMatch(member -> removedIds.contains(member.getMemberId())
                                 || (damagedIds.contains(member.getMemberId()) && !hasAllGrants(view, member)));

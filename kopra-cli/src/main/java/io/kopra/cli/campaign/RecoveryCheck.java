@@ -79,7 +79,7 @@ public final class RecoveryCheck {
             return "no node has the newest shard map";
         }
         ClusterStatus status = ClusterStatus.fetchStatus(admin, view.shardMap(), NODE_TIMEOUT);
-        if (!status.isFullyReplicated() || status.outboxGroupCount() > 0 || !ShardMaps.isSettled(view.shardMap())) {
+        if (!status.isFullyReplicated() || status.outboxGroupCount() > 0 || !ShardMaps.isConverged(view.shardMap())) {
             return "not fully replicated: "
                     + status.nodes().stream()
                             .map(node -> "%s %s, %d outboxes"

@@ -82,7 +82,7 @@ final class TransientFaults {
             boolean isPause = kind == FaultKind.PAUSE || kind == FaultKind.PAUSE_LEADER;
             cluster.stopNodes(nodes, isPause);
             if (kind == FaultKind.REBOOT) {
-                cluster.deleteDiskProofs(nodes);
+                cluster.deleteSyncWatermarks(nodes);
             }
             log.recordFault(kind, FaultyCluster.getNames(nodes));
             log.holdFault(random);

@@ -68,7 +68,7 @@ public final class NodeCommand {
                 .sorted(Comparator.comparing(NodeRow::site).thenComparing(NodeRow::name))
                 .toList();
         var list = new NodeList(
-                shardMap.getVersion(), ShardMaps.isSettled(shardMap), ShardMaps.countPendingMoves(shardMap), nodes);
+                shardMap.getVersion(), ShardMaps.isConverged(shardMap), ShardMaps.countPendingMoves(shardMap), nodes);
         String table = Text.formatTable(
                 List.of("NODE", "SITE", "ADDRESS", "MEMBER", "STATE", "RUNNING", "VOTING", "JOINING", "TARGET"),
                 nodes.stream()
@@ -338,7 +338,7 @@ public final class NodeCommand {
             IntStream.range(0, shardMap.getShardsCount())
                     .filter(shard -> shardMap.getShards(shard).getIsRecovering())
                     .forEach(shards::add);
-            if (shards.isEmpty() && !ShardMaps.needsTakeover(shardMap, change.build())) {
+            if (shards.isEmpty() && !ShardMaps.requiresForcedReconfiguration(shardMap, change.build())) {
                 throw new CommandException(
                         "INVALID_REQUEST",
                         "Every shard has a majority without these nodes. Restart them empty, or use `kopra node replace`");

@@ -73,7 +73,7 @@ final class FixtureCluster implements AutoCloseable {
         }
     }
 
-    /** Unpacked data has no disk proof, so its nodes would wait for every other site. */
+    /** Unpacked data has no sync watermark, so its nodes would wait for every other site. */
     void forceStartNodes(String... sites) throws IOException {
         startNodes(sites);
         MembershipChange change =

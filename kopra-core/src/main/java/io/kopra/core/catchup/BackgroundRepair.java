@@ -150,7 +150,7 @@ public final class BackgroundRepair {
     public void resumeWork() {
         int inFlightCount = repairs.getGroupCount();
         repairs.visitStates((replica, repair) -> {
-            if (runtime.getNowNanos() - repair.startNanos >= runtime.intervals().getSettleNanos()) {
+            if (runtime.getNowNanos() - repair.startNanos >= runtime.intervals().getAcceptTimeoutNanos()) {
                 repairs.removeState(replica);
             }
         });

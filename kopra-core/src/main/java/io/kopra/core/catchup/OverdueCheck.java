@@ -40,7 +40,7 @@ public final class OverdueCheck {
             replica.getActivity().checkTicket = checks.addElement(new Check(
                     replica,
                     replica.getLastPosition(),
-                    runtime.getNowNanos() + runtime.intervals().getSettleNanos()));
+                    runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos()));
         }
     }
 

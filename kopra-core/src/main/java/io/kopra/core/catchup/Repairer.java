@@ -13,7 +13,7 @@ import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.Learn;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.LocalVoter;
@@ -70,7 +70,7 @@ public final class Repairer {
     }
 
     /** Has the group's leader decide the positions through {@code unresolved}, and send what this replica lacks. */
-    void startRepair(Replica replica, boolean isBackground, int declinedSites, Mark unresolved) {
+    void startRepair(Replica replica, boolean isBackground, int declinedSites, LogId unresolved) {
         VoterSet voters = localVoter.findVoters(replica);
         if (voters == null || elections.isRunning(replica)) {
             return;
@@ -104,7 +104,7 @@ public final class Repairer {
 
     /** Finds a leader for a group with undelivered messages. Waiting is not enough: each voter may expect another. */
     public void ensureLeader(Replica replica) {
-        startRepair(replica, true, 0, Mark.getDefaultInstance());
+        startRepair(replica, true, 0, LogId.getDefaultInstance());
     }
 
     private void leadGroup(Replica replica, VoterSet voters) {
@@ -167,7 +167,7 @@ public final class Repairer {
         if (isLaggingCandidate(replica, site, fetch) && isCurrentFullReplica(replica)) {
             leadGroup(replica, localVoter.getVoters(replica));
         }
-        Mark logEnd = fetch.getLogEnd();
+        LogId logEnd = fetch.getLogEnd();
         boolean followsOwnLog = localVoter.isLeading(replica)
                 && Ballots.isSame(logEnd.getBallot(), replica.getAcceptedBallot())
                 && logEnd.getPosition() >= replica.getCommitPosition();
@@ -210,7 +210,7 @@ public final class Repairer {
 
     /** Returns whether an election here would depose a live full site, and then wait for a long log. */
     public boolean isFarBehindLeader(Replica replica, VoterSet voters) {
-        Mark mark = replica.getMark();
+        LogId mark = replica.getMark();
         Ballot promised = replica.getPromisedBallot();
         return mark != null
                 && mark.getPosition() - replica.getLastPosition() > Placements.MAX_LISTED_ENTRIES

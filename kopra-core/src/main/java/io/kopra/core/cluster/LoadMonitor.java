@@ -188,7 +188,7 @@ public final class LoadMonitor {
 
     private void sampleRatesIfDue() {
         long elapsedNanos = runtime.getNowNanos() - sampledNanos;
-        if (elapsedNanos < runtime.intervals().getSettleNanos()) {
+        if (elapsedNanos < runtime.intervals().getAcceptTimeoutNanos()) {
             return;
         }
         long cpuNanos = runtime.environment().clock().getThreadClock().getCpuNanos();

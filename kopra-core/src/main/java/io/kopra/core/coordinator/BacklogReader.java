@@ -94,7 +94,7 @@ public final class BacklogReader {
                 && source.changes.size() < PREFETCH_CHANGES
                 && runtime.getNowNanos() >= source.nextRequestNanos) {
             source.nextRequestNanos =
-                    runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+                    runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos();
             NodeMessage request = NodeMessage.newBuilder()
                     .setBacklogRequest(BacklogRequest.newBuilder().setCursor(source.receivedCursor))
                     .build();

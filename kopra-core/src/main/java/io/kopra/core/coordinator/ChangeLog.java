@@ -9,7 +9,7 @@ import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.ListedChange;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.ChangeListKind;
@@ -61,7 +61,7 @@ public final class ChangeLog {
         this.batches = batches;
         for (RecoveredState.LoggedAccept accept : recovered.unsettledAccepts()) {
             int shard = topology.computeShard(accept.groupId());
-            Mark logEnd = accept.logEnd();
+            LogId logEnd = accept.logEnd();
             appendAccept(
                     new RecentAccept(
                             accept.groupId(),
@@ -125,7 +125,7 @@ public final class ChangeLog {
     }
 
     /** Notes the leader's report that {@code heldSites} hold {@code accept}, and drops it if no other site needs it. */
-    public void recordHeldAccept(Replica replica, Mark accept, int heldSites) {
+    public void recordHeldAccept(Replica replica, LogId accept, int heldSites) {
         Activity activity = replica.getActivity();
         activity.heldAccept = accept;
         activity.heldSites = heldSites;
@@ -155,7 +155,7 @@ public final class ChangeLog {
 
     /** Lists the log of a replica that this node has copied, to all but {@code heldSites}. A crash may lose that. */
     public void addCopiedGroup(Replica replica, int heldSites) {
-        Mark logEnd = replica.getLogEnd();
+        LogId logEnd = replica.getLogEnd();
         RecentAccept accept = new RecentAccept(
                 replica.getGroupId(),
                 replica.getShard(),
@@ -196,7 +196,7 @@ public final class ChangeLog {
     }
 
     /** Settles the accepts that every connected peer holds, or that are older than the settle time. Called once per tick. */
-    public void settleAccepts() {
+    public void persistOverdueAccepts() {
         listedGroups.releaseIfUnused();
         long sequence = isSettling ? 0 : findSettleableSequence();
         if (sequence <= settledSequence) {
@@ -235,7 +235,7 @@ public final class ChangeLog {
 
     /** Returns the last batch before the first accept that a peer may still come to hold. */
     private long findSettleableSequence() {
-        long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getSettleNanos();
+        long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getAcceptTimeoutNanos();
         for (RecentAccept accept : recentAccepts) {
             if (accept.loggedNanos > cutoffNanos && isMissedByConnectedPeer(accept)) {
                 return accept.sequence - 1;

@@ -132,7 +132,7 @@ public final class ShardShedding {
     }
 
     /** Returns the sites that shed {@code shard}, and whose term there another site holds by now. */
-    public int findRelievedSites(VoterSet voters, int shard, ShardTerms terms) {
+    public int findOffloadedSites(VoterSet voters, int shard, ShardTerms terms) {
         int sites = 0;
         if (phase != Phase.SERVING || hasSheddingPeer) {
             for (int site = 0; site < voters.getSiteCount(); site++) {

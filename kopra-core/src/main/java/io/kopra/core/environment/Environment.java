@@ -13,7 +13,7 @@ public record Environment(
         Clock clock,
         RandomGenerator random,
         Storage storage,
-        DiskProof diskProof,
+        SyncWatermark syncWatermark,
         Network network,
         Workers workers,
         DataLossHandler dataLossHandler) {}

@@ -42,7 +42,7 @@ final class Controller {
 
     private boolean needsPlan;
     private boolean isUpdating;
-    private boolean isSettled;
+    private boolean isConverged;
     private long inspectedVersion;
 
     /** Each map goes to every node, so changes wait for this time, and share one. */
@@ -76,15 +76,15 @@ final class Controller {
         ShardMap shardMap = topology.getShardMap();
         if (inspectedVersion != shardMap.getVersion()) {
             inspectedVersion = shardMap.getVersion();
-            isSettled = ShardMaps.isSettled(shardMap);
+            isConverged = ShardMaps.isConverged(shardMap);
         }
-        needsPlan |= monitor.tryProbeMembers(isSettled);
+        needsPlan |= monitor.tryProbeMembers(isConverged);
         if (isUpdating || runtime.getNowNanos() < nextUpdateNanos) {
             return;
         }
         if (needsRead || (needsPlan && !planMap(shardMap).equals(shardMap))) {
             needsRead = false;
-            nextUpdateNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+            nextUpdateNanos = runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos();
             updateMap(this::planMap, false, _ -> {});
         }
         needsPlan = false;
@@ -157,7 +157,7 @@ final class Controller {
         }
         updateMap(
                 shardMap -> applyChange(shardMap, change),
-                ShardMaps.needsTakeover(topology.getShardMap(), change),
+                ShardMaps.requiresForcedReconfiguration(topology.getShardMap(), change),
                 onFinished);
     }
 
@@ -170,7 +170,7 @@ final class Controller {
         if (!change.hasDeclareLost() && (ProvisionalMaps.isProvisional(shardMap) || !topology.isHistoryVerified())) {
             throw new KopraException(
                     ErrorCode.UNAVAILABLE,
-                    "Nodes have restarted with no disk proof, so a node that is down may have a later shard map."
+                    "Nodes have restarted with no sync watermark, so a node that is down may have a later shard map."
                             + " Start a majority of each shard's voters, or run `kopra node recover`");
         }
         return raiseVersionIfForced(shardMap, ProvisionalMaps.markConfirmed(changed));

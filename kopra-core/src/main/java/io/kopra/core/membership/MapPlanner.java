@@ -78,7 +78,7 @@ final class MapPlanner {
     }
 
     private boolean hasSilentMajority(Shard shard) {
-        return ShardRecords.streamFallbackAcceptorIds(shard)
+        return ShardRecords.streamReconfigurationAcceptorIds(shard)
                         .filter(id -> !observations.isLive(id))
                         .count()
                 >= ShardRecords.getMajority(shard);
@@ -92,7 +92,7 @@ final class MapPlanner {
     private Set<Integer> chooseAbandonedMembers(Member forced) {
         Set<Integer> forcedSide = Set.of(forced.getMemberId());
         Set<Integer> skippedIds = observations.skippedIds().getOrDefault(forced.getMemberId(), List.of()).stream()
-                .filter(id -> !ShardRecords.isGivenUp(shardMap, id, forced))
+                .filter(id -> !ShardRecords.isEvictedFromShards(shardMap, id, forced))
                 .collect(Collectors.toSet());
         if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(forcedSide)) {
             boolean staysAvailable = hasMajorityWithout(

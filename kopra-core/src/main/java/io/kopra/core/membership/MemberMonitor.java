@@ -73,7 +73,7 @@ final class MemberMonitor {
     }
 
     /** Sends the probes that are due, and returns whether there were any. A silent member is probed often. */
-    boolean tryProbeMembers(boolean isSettled) {
+    boolean tryProbeMembers(boolean isConverged) {
         long nowNanos = runtime.getNowNanos();
         long retryNanos = runtime.intervals().getRetryNanos();
         long idleNanos = Math.min(IDLE_PROBE_LEASES * runtime.intervals().leaseNanos(), getReplacementNanos() / 4);
@@ -90,7 +90,7 @@ final class MemberMonitor {
         boolean hasProbed = false;
         for (Member member : topology.getShardMap().getMembersList()) {
             MemberView view = getView(member.getMemberId());
-            boolean isUrgent = !isSettled || hasApplicant || view.silentSinceNanos != Long.MAX_VALUE;
+            boolean isUrgent = !isConverged || hasApplicant || view.silentSinceNanos != Long.MAX_VALUE;
             if (view.lastProbeNanos == 0 || nowNanos - view.lastProbeNanos >= (isUrgent ? retryNanos : idleNanos)) {
                 hasProbed = true;
                 view.lastProbeNanos = nowNanos;

@@ -68,8 +68,8 @@ public final class Membership {
     private final ShardCopier copier;
     private final CopySource source;
     private final ShardCleaner cleaner;
-    private final FallbackAcceptor fallbackAcceptor;
-    private final FallbackProposer fallbackProposer;
+    private final ReconfigurationAcceptor reconfigurationAcceptor;
+    private final ReconfigurationProposer reconfigurationProposer;
 
     /** Null unless this node has yet to verify its disk. */
     private @Nullable Resync resync;
@@ -115,9 +115,10 @@ public final class Membership {
                 changeLog,
                 bulkPacer,
                 recovered.copiedJoinEpochs());
-        fallbackAcceptor = new FallbackAcceptor(runtime, topology, batches, replicas, this::sendMessage, store);
-        fallbackProposer =
-                new FallbackProposer(runtime, topology, localVoter, this::sendMessage, fallbackAcceptor, copier, store);
+        reconfigurationAcceptor =
+                new ReconfigurationAcceptor(runtime, topology, batches, replicas, this::sendMessage, store);
+        reconfigurationProposer = new ReconfigurationProposer(
+                runtime, topology, localVoter, this::sendMessage, reconfigurationAcceptor, copier, store);
         source = new CopySource(
                 runtime,
                 topology,
@@ -128,7 +129,7 @@ public final class Membership {
                 this::sendMessage,
                 messenger.getReplyQueues().background(),
                 maxLeaseNanos,
-                fallbackAcceptor::getState);
+                reconfigurationAcceptor::getState);
         cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);
     }
 
@@ -138,7 +139,7 @@ public final class Membership {
      * @param reports the answers to the start-up check
      */
     public Resync startResync(NodeRecord nodeRecord, Collection<ProgressReport> reports, IntPredicate isExempt) {
-        reports.forEach(report -> fallbackAcceptor.mergeState(report.getFallbackState()));
+        reports.forEach(report -> reconfigurationAcceptor.mergeState(report.getFallbackState()));
         Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt);
         resync = started;
         return started;
@@ -151,7 +152,7 @@ public final class Membership {
     }
 
     public FallbackState getFallbackState() {
-        return fallbackAcceptor.getState();
+        return reconfigurationAcceptor.getState();
     }
 
     public Map<Integer, Long> getCopiedJoinEpochs() {
@@ -163,7 +164,7 @@ public final class Membership {
             resync.requestSummaries();
         } else {
             controller.runTick();
-            fallbackProposer.runTick();
+            reconfigurationProposer.runTick();
             cleaner.dropReleasedShards();
             sendNoticeIfUnprobed();
         }
@@ -206,8 +207,10 @@ public final class Membership {
             case COPY_REPLY -> handleCopyReply(sender, message.getCopyReply());
             case SUMMARY_REQUEST -> source.handleSummaryRequest(sender.getMemberId(), message.getSummaryRequest());
             case RESYNC_SUMMARY -> handleSummary(sender.getMemberId(), message.getResyncSummary());
-            case FALLBACK_REQUEST -> fallbackAcceptor.handleRequest(sender.getMemberId(), message.getFallbackRequest());
-            case FALLBACK_REPLY -> fallbackProposer.handleReply(sender.getMemberId(), message.getFallbackReply());
+            case FALLBACK_REQUEST ->
+                reconfigurationAcceptor.handleRequest(sender.getMemberId(), message.getFallbackRequest());
+            case FALLBACK_REPLY ->
+                reconfigurationProposer.handleReply(sender.getMemberId(), message.getFallbackReply());
             case EPOCH_REQUEST -> controller.handleEpochRequest(message.getEpochRequest());
             case ADMISSION_REQUEST -> controller.handleAdmissionRequest(message.getAdmissionRequest());
             case MAP_NOTICE, KIND_NOT_SET -> {}
@@ -216,21 +219,21 @@ public final class Membership {
 
     private void handleCopyReply(Member sender, CopyReply reply) {
         if (reply.getHeaderPage().hasFallbackState()) {
-            fallbackAcceptor.mergeState(reply.getHeaderPage().getFallbackState());
+            reconfigurationAcceptor.mergeState(reply.getHeaderPage().getFallbackState());
         }
         copier.handleReply(sender, reply);
     }
 
     private void handleSummary(int memberId, ResyncSummary summary) {
         if (resync != null) {
-            fallbackAcceptor.mergeState(summary.getFallbackState());
+            reconfigurationAcceptor.mergeState(summary.getFallbackState());
             resync.handleSummary(memberId, summary);
         }
     }
 
     /** Called when a member's next incarnation first asks this node for its progress. */
     public void handleRestart(int memberId) {
-        fallbackProposer.discardVote(memberId);
+        reconfigurationProposer.discardVote(memberId);
     }
 
     /** An empty node uses no relay, so its link to the controller may be down. */

@@ -36,7 +36,8 @@ final class OperatorChanges {
      * @throws KopraException with {@code INVALID_REQUEST} and the reason, if the change is refused
      */
     static ShardMap applyChange(ShardMap shardMap, MembershipChange change, int executorId, long wallMillis) {
-        boolean isForced = shardMap.getRecoveryMemberId() != executorId && ShardMaps.needsTakeover(shardMap, change);
+        boolean isForced = shardMap.getRecoveryMemberId() != executorId
+                && ShardMaps.requiresForcedReconfiguration(shardMap, change);
         OperatorChanges changes =
                 new OperatorChanges(shardMap, change, shardMap.getVersion() + (isForced ? FORCED_VERSION_STEP : 1));
         switch (change.getKindCase()) {

@@ -56,7 +56,7 @@ public final class ShardMaps {
     }
 
     /** Returns whether every shard has its intended voters, so that only a failure or an operator calls for a change. */
-    public static boolean isSettled(ShardMap shardMap) {
+    public static boolean isConverged(ShardMap shardMap) {
         return countPendingMoves(shardMap) == 0
                 && !ProvisionalMaps.isProvisional(shardMap)
                 && shardMap.getMembersList().stream()
@@ -78,7 +78,7 @@ public final class ShardMaps {
     }
 
     /** Returns whether {@code change} declares lost the members that would have to commit it. */
-    public static boolean needsTakeover(ShardMap shardMap, MembershipChange change) {
+    public static boolean requiresForcedReconfiguration(ShardMap shardMap, MembershipChange change) {
         List<Integer> lostIds = change.getDeclareLost().getMemberIdsList();
         if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
             return lostIds.contains(shardMap.getRecoveryMemberId());

@@ -1,7 +1,7 @@
 package io.kopra.core.model;
 
 import io.kopra.core.proto.Ballot;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 
 /** The order of ballots, and of positions within ballots. */
 public final class Ballots {
@@ -69,12 +69,12 @@ public final class Ballots {
         return compareBallots(ballot, other) == 0;
     }
 
-    public static Mark createMark(Ballot ballot, long position) {
-        return Mark.newBuilder().setBallot(ballot).setPosition(position).build();
+    public static LogId createMark(Ballot ballot, long position) {
+        return LogId.newBuilder().setBallot(ballot).setPosition(position).build();
     }
 
     /** Returns the higher of two marks: by ballot, then by position. */
-    public static Mark selectHigherMark(Mark left, Mark right) {
+    public static LogId selectHigherMark(LogId left, LogId right) {
         int order = compareBallots(left.getBallot(), right.getBallot());
         return order > 0 || (order == 0 && left.getPosition() >= right.getPosition()) ? left : right;
     }

@@ -49,7 +49,7 @@ public final class ShardRecords {
     }
 
     /** Returns whether the member is abandoned or removed, and so may remember a history that an operator has given up. */
-    public static boolean isAbandoned(ShardMap shardMap, int memberId) {
+    public static boolean isEvicted(ShardMap shardMap, int memberId) {
         Member member = findMemberById(shardMap, memberId);
         return member == null || member.getIsAbandoned();
     }
@@ -59,7 +59,7 @@ public final class ShardRecords {
      * given up. An abandoned member discards such records when it adopts a map; see {@link #listUnrelatedMemberIds}.
      */
     public static boolean isLossReportIgnored(ShardMap shardMap, NodeRecord own, int senderId, long senderMapVersion) {
-        return isAbandoned(shardMap, senderId)
+        return isEvicted(shardMap, senderId)
                 && (senderMapVersion < shardMap.getVersion()
                         || shardMap.getShardsList().stream()
                                 .filter(shard -> isStoredBy(shard, own.getSite(), own.getMemberId()))
@@ -72,7 +72,7 @@ public final class ShardRecords {
      * records of those protect no commit, and may describe a history that a forced start has given up.
      */
     public static List<Integer> listUnrelatedMemberIds(ShardMap previous, ShardMap next, NodeRecord own) {
-        if (!isAbandoned(next, own.getMemberId())) {
+        if (!isEvicted(next, own.getMemberId())) {
             return List.of();
         }
         Set<Integer> relatedIds = IntStream.range(0, next.getShardsCount())
@@ -88,7 +88,7 @@ public final class ShardRecords {
     }
 
     /** Returns whether no data of member {@code skippedId} counts in any shard that {@code forced} stores. */
-    public static boolean isGivenUp(ShardMap shardMap, int skippedId, Member forced) {
+    public static boolean isEvictedFromShards(ShardMap shardMap, int skippedId, Member forced) {
         Member skipped = findMemberById(shardMap, skippedId);
         return skipped == null
                 || (skipped.getIsAbandoned()
@@ -172,7 +172,7 @@ public final class ShardRecords {
     }
 
     /** Returns the members that may vote in a fallback: each site's source, or its joining member if it has none. */
-    public static IntStream streamFallbackAcceptorIds(Shard systemShard) {
+    public static IntStream streamReconfigurationAcceptorIds(Shard systemShard) {
         return IntStream.concat(
                 streamSourceIds(systemShard),
                 systemShard.getJoinsList().stream()

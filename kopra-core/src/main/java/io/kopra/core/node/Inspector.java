@@ -11,7 +11,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.LocalVoter;
@@ -139,7 +139,7 @@ final class Inspector {
 
     private ReplicaStatus.Builder describeReplica(Replica replica) {
         Placement placement = replica.getPlacement();
-        Mark mark = replica.getMark();
+        LogId mark = replica.getMark();
         LongUnaryOperator toClientPosition = position ->
                 ClientPositions.computePosition(position, localVoter.getShardOffset(replica), replica.getState());
         ReplicaStatus.Builder status = ReplicaStatus.newBuilder()

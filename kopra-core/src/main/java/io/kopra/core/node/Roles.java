@@ -74,7 +74,7 @@ import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
-import io.kopra.core.wire.Settled;
+import io.kopra.core.wire.StableNotice;
 import io.kopra.core.write.WritePipeline;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -106,7 +106,7 @@ final class Roles {
     final OutboxDispatcher outboxes;
 
     private final BeforeImageCollector beforeImageCollector;
-    private final LeftoverCollector leftoverCollector;
+    private final LegacyErasureMigration legacyErasureMigration;
     private final LongestLease longestLease;
     private final ClusterClocks clocks;
     private final Takeovers takeovers;
@@ -261,7 +261,7 @@ final class Roles {
                 learner,
                 new UploadCollector(runtime, localVoter, replicas, this::submitCall));
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
-        leftoverCollector = new LeftoverCollector(
+        legacyErasureMigration = new LegacyErasureMigration(
                 runtime, localVoter, replicas, peerRecords, snapshotReceiver::dropPartialRows, this::submitCall);
         deadLetters = new DeadLetterCounts(runtime, topology, replicas);
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
@@ -282,7 +282,7 @@ final class Roles {
         fullDiskBypass = new FullDiskBypass(runtime, localVoter, replicas, retention, this::submitCall);
         standby = detector.getStandby();
         ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) ->
-                retention.handleSettled(replica, new Settled(replica.getGroupId(), stablePosition, 0, null));
+                retention.handleStableNotice(replica, new StableNotice(replica.getGroupId(), stablePosition, 0, null));
         catchUpQueries = new CatchUpQueries(runtime, messenger);
         streamSource = new LogStreamSource(runtime, topology, messenger, replicas, entryRetirer);
         LogPageApplier pageApplier =
@@ -362,8 +362,8 @@ final class Roles {
                     retention.announceStablePosition(replica, voters);
                 }
             }
-            case Settled settled -> {
-                retention.handleSettled(replica, settled);
+            case StableNotice settled -> {
+                retention.handleStableNotice(replica, settled);
                 if (settled.held() != null && site != localVoter.getSite()) {
                     promotion.reclaimLeadership(replica);
                 }
@@ -469,7 +469,7 @@ final class Roles {
     /** Runs the periodic work. It visits only the groups that have work in progress. */
     void runTick() {
         boolean hasSentHeartbeats = detector.runTick();
-        changeLog.settleAccepts();
+        changeLog.persistOverdueAccepts();
         grantor.expireGrants();
         longestLease.runTick();
         shedding.runTick(hasSentHeartbeats);
@@ -494,7 +494,7 @@ final class Roles {
         backgroundRepair.resumeWork();
         scrubber.runTick();
         beforeImageCollector.runTick();
-        leftoverCollector.runTick();
+        legacyErasureMigration.runTick();
         deadLetters.runTick();
         router.getLoadSampler().rotateWindowIfDue(runtime.getNowNanos());
     }

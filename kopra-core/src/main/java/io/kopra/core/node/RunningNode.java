@@ -155,18 +155,18 @@ final class RunningNode implements Membership.Host {
                         runtime.intervals().getTickNanos(),
                         () -> topology.setQuarantinedProcedureNames(evaluator.listQuarantinedProcedureNames()));
         if (nodeRecord.hasResyncBaseline()) {
-            // This node votes before it has a new proof. The disk that the old one attests lacks those votes.
-            runtime.environment().diskProof().eraseProof();
+            // This node votes before it has a new watermark. The disk that the old one attests lacks those votes.
+            runtime.environment().syncWatermark().eraseWatermark();
             topology.setDiskVerified(false);
             resync = membership.startResync(
                     nodeRecord, check.getConfirmedReports().values(), check::isExempt);
             runtime.timers().scheduleAfter(0, this::runTick);
         } else if (check.requiresJump()) {
-            runtime.environment().diskProof().eraseProof();
+            runtime.environment().syncWatermark().eraseWatermark();
             membership.startVoting();
-            startProofOnceListed(0);
+            startWatermarkOnceListed(0);
         } else {
-            batches.startDiskProof(runId);
+            batches.startSyncWatermark(runId);
             membership.startVoting();
         }
     }
@@ -192,7 +192,7 @@ final class RunningNode implements Membership.Host {
             roles.runTick();
         } else {
             detector.runTick();
-            roles.changeLog.settleAccepts();
+            roles.changeLog.persistOverdueAccepts();
             // A resynced replica's tail cannot be evicted before its check.
             roles.overdueCheck.runDueChecks();
         }
@@ -234,22 +234,22 @@ final class RunningNode implements Membership.Host {
         batches.runAfterSync(() -> runtime.timers().scheduleAfter(0, () -> {
             topology.setDiskVerified(true);
             membership.startVoting();
-            startProofOnceListed(batches.getSyncedSequence());
+            startWatermarkOnceListed(batches.getSyncedSequence());
             runTick();
         }));
     }
 
     /**
      * A restart loses the change lists of copied groups until they are stored, and must then repeat the resync. It also
-     * loses the need for a jump, which only a start without a proof finds again.
+     * loses the need for a jump, which only a start without a watermark finds again.
      */
-    private void startProofOnceListed(long listedSequence) {
+    private void startWatermarkOnceListed(long listedSequence) {
         if (roles.changeLog.isSettledThrough(listedSequence) && topology.isHistoryVerified()) {
             peerRecords.deleteResyncBaseline();
-            batches.runAfterSync(() -> batches.startDiskProof(runId));
+            batches.runAfterSync(() -> batches.startSyncWatermark(runId));
         } else {
             runtime.timers()
-                    .scheduleAfter(runtime.intervals().getTickNanos(), () -> startProofOnceListed(listedSequence));
+                    .scheduleAfter(runtime.intervals().getTickNanos(), () -> startWatermarkOnceListed(listedSequence));
         }
     }
 

@@ -9,7 +9,7 @@ import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.proto.Skip;
@@ -148,7 +148,7 @@ public final class Acceptor {
         if (!batchFollower.getTails().canAcceptLargeEntries(replica) && runtime.getNowNanos() < nextForcedAcceptNanos) {
             return false;
         }
-        nextForcedAcceptNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+        nextForcedAcceptNanos = runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos();
         return true;
     }
 
@@ -183,7 +183,7 @@ public final class Acceptor {
     }
 
     private void markMissedEntries(Replica replica, Accept accept) {
-        Mark missed = Ballots.createMark(
+        LogId missed = Ballots.createMark(
                 accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
         replicaLog.logMarkIfBehind(replica, missed);
         if (SiteSets.contains(accept.readerSites() | accept.successorSites(), localVoter.getSite())) {

@@ -162,7 +162,7 @@ public final class BatchFollower {
 
     /** Ends the batches that are overdue, and leaves their unfinished groups to the work index. Called once per tick. */
     public void expireBatches() {
-        long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getSettleNanos();
+        long cutoffNanos = runtime.getNowNanos() - runtime.intervals().getAcceptTimeoutNanos();
         while (!receivedBatches.isEmpty()
                 && receivedBatches.firstEntry().getValue().proposals.startNanos <= cutoffNanos) {
             ProposalBatch proposals = receivedBatches.pollFirstEntry().getValue().proposals;

@@ -20,7 +20,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
-import io.kopra.core.wire.Settled;
+import io.kopra.core.wire.StableNotice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -359,7 +359,7 @@ public final class BatchLeader {
                 long indexBit = Long.lowestOneBit(rest);
                 retention.recordAppliedSites(
                         proposal.replica, proposals.voters, batch.tally.getAppliedSites(indexBit), proposal.position);
-                Settled settled = new Settled(
+                StableNotice settled = new StableNotice(
                         proposal.replica.getGroupId(),
                         retention.computeStablePosition(proposal.replica, proposals.voters),
                         batch.tally.getAcceptedSites(indexBit),

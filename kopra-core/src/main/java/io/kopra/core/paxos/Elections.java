@@ -9,7 +9,7 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Prepare;
 import io.kopra.core.proto.Promise;
 import io.kopra.core.replica.ActiveGroups;
@@ -201,13 +201,13 @@ public final class Elections {
             return;
         }
         VoterSet voters = localVoter.getVoters(replica);
-        Mark highestEnd = replica.getLogEnd();
+        LogId highestEnd = replica.getLogEnd();
         Promise highest = null;
         int usableCount = 0;
         for (Promise promise : election.promisesBySite.values()) {
             if (promise.getCommitPosition() <= replica.getCommitPosition()) {
                 usableCount++;
-                Mark logEnd = Ballots.createMark(
+                LogId logEnd = Ballots.createMark(
                         promise.getAcceptedBallot(), promise.getCommitPosition() + promise.getTailCount());
                 if (!Ballots.selectHigherMark(highestEnd, logEnd).equals(highestEnd)) {
                     highestEnd = logEnd;

@@ -95,7 +95,7 @@ public final class LeaderChoice {
             candidates = preferSites(candidates, healthySites);
         }
         candidates = preferSites(
-                candidates, ~(shedding.findRelievedSites(voters, replica.getShard(), terms) | fullDiskSites));
+                candidates, ~(shedding.findOffloadedSites(voters, replica.getShard(), terms) | fullDiskSites));
         if (mayHaveOnlyRows(replica, voters) && SiteSets.contains(liveSites, ownSite)) {
             // Only a ballot shows that a site has rows; a successor's term does not. A row site takes the lead once it
             // has them.

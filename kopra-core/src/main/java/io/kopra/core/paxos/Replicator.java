@@ -14,7 +14,7 @@ import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.StorageStall;
 import io.kopra.core.replica.ActiveGroups;
@@ -29,7 +29,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Committed;
-import io.kopra.core.wire.Settled;
+import io.kopra.core.wire.StableNotice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -536,7 +536,7 @@ public final class Replicator {
         retention.reportApplied(replica, localVoter.getSite());
         replication.votes.discardReportsThrough(position);
         replication.progressNanos = runtime.getNowNanos();
-        // Reads at a reader wait for this notice. Witnesses take it from the Settled message instead.
+        // Reads at a reader wait for this notice. Witnesses take it from the StableNotice message instead.
         Committed notice = new Committed(replica.getGroupId(), replication.ballot, position);
         int rowSites = Placements.getRowSites(replica.getPlacement());
         messenger.sendToSites(localVoter.getVoters(replica), otherReaders, Lane.LIVE, notice);
@@ -575,7 +575,7 @@ public final class Replicator {
 
     private void settleEntries(Replica replica, Replication replication, long position) {
         long stablePosition = retention.computeStablePosition(replica, localVoter.getVoters(replica));
-        Mark held = null;
+        LogId held = null;
         // A resumed tally only assumes that every site has the position at which it started.
         if (position > replication.settledPosition) {
             held = Ballots.createMark(replication.ballot, position);
@@ -584,7 +584,8 @@ public final class Replicator {
         groupMessenger.sendLazily(
                 replica,
                 ~replication.skippedSites & ~findOmittedSites(replica),
-                new Settled(replica.getGroupId(), stablePosition, replication.votes.getAcceptedSites(position), held));
+                new StableNotice(
+                        replica.getGroupId(), stablePosition, replication.votes.getAcceptedSites(position), held));
         if (position == replica.getLastPosition()) {
             replications.removeState(replica);
         }

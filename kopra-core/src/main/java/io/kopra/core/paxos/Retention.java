@@ -9,7 +9,7 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AppliedQuery;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.BatchWriter;
@@ -21,7 +21,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.TicketQueue;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.BatchNotice;
-import io.kopra.core.wire.Settled;
+import io.kopra.core.wire.StableNotice;
 
 /**
  * Decides which entries may be dropped. A position is stable once a majority of the voters are full replicas that
@@ -68,9 +68,9 @@ public final class Retention {
         return isCommitAdvanced;
     }
 
-    public void handleSettled(Replica replica, Settled settled) {
+    public void handleStableNotice(Replica replica, StableNotice settled) {
         long commitPosition = 0;
-        Mark held = settled.held();
+        LogId held = settled.held();
         if (held != null) {
             changeLog.recordHeldAccept(replica, held, settled.heldSites());
             if (Ballots.isSame(held.getBallot(), replica.getAcceptedBallot())) {
@@ -80,7 +80,7 @@ public final class Retention {
         logProgress(replica, commitPosition, settled.stablePosition());
     }
 
-    /** Like {@link #handleSettled}, for a proposal in a batch. */
+    /** Like {@link #handleStableNotice}, for a proposal in a batch. */
     void settleProposal(ProposalBatch.Proposal proposal, RecipientSites recipients, BatchNotice.Settlement settlement) {
         Replica replica = proposal.replica;
         changeLog.recordHeldAccept(proposal.listTicket, settlement.heldSites() | recipients.skippedSites());
@@ -192,7 +192,7 @@ public final class Retention {
         long stablePosition = computeStablePosition(replica, voters);
         if (stablePosition > replica.getStablePosition()) {
             groupMessenger.sendLazily(
-                    replica, SiteSets.ALL, new Settled(replica.getGroupId(), stablePosition, 0, null));
+                    replica, SiteSets.ALL, new StableNotice(replica.getGroupId(), stablePosition, 0, null));
         }
     }
 

@@ -9,7 +9,7 @@ import io.kopra.core.environment.Lane;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.ProposalBatch.Proposal;
 import io.kopra.core.proto.Ballot;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.replica.Activity;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.LocalVoter;
@@ -49,7 +49,7 @@ public final class VoteSender {
     }
 
     /** Sends the receipt for {@code mark}, which the replica has just logged or can account for. */
-    void sendReceiptAfterSync(Replica replica, Mark mark) {
+    void sendReceiptAfterSync(Replica replica, LogId mark) {
         replica.addPin();
         batches.runAfterSync(() -> {
             replica.removePin();

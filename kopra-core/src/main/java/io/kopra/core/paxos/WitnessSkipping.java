@@ -106,7 +106,7 @@ final class WitnessSkipping {
         for (int site = 0; site < voters.getSiteCount(); site++) {
             Peer peer = voters.findPeer(site);
             if (peer != null && SiteSets.contains(sites, site)) {
-                anyLateUntilNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+                anyLateUntilNanos = runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos();
                 getDelays(peer).lateUntilNanos = anyLateUntilNanos;
             }
         }

@@ -14,7 +14,7 @@ import io.kopra.core.paxos.Replicator;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.proto.GroupMessage;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PositionQuery;
 import io.kopra.core.proto.PositionReply;
@@ -49,7 +49,7 @@ public final class CurrentReads {
         final PendingCall call;
         final Runnable onCurrent;
         final long startNanos;
-        Mark barrier = Mark.getDefaultInstance();
+        LogId barrier = LogId.getDefaultInstance();
         /** The placement under which the barrier was taken locally, or null if a majority was asked. */
         @Nullable
         Placement localPlacement;
@@ -174,7 +174,7 @@ public final class CurrentReads {
         }
     }
 
-    private Mark getLocalBarrier(Replica replica) {
+    private LogId getLocalBarrier(Replica replica) {
         // A leader's own uncommitted entries have not been acknowledged, so it need not wait for them.
         return localVoter.isLeading(replica) && replica.getMark() == null
                 ? Ballots.createMark(replica.getAcceptedBallot(), replicator.getReadPosition(replica))
@@ -196,7 +196,7 @@ public final class CurrentReads {
             onCurrent.run();
             return;
         }
-        Mark barrier = canReadLocally(replica, voters, call) ? getLocalBarrier(replica) : null;
+        LogId barrier = canReadLocally(replica, voters, call) ? getLocalBarrier(replica) : null;
         call.enterStage(CallStage.CONFIRMING_POSITION);
         Waiter waiter = new Waiter(call, onCurrent, runtime.getNowNanos());
         List<Waiter> waiters = waitersByGroup.findState(replica);
@@ -250,7 +250,7 @@ public final class CurrentReads {
     private void startQuery(Replica replica, VoterSet voters, Waiter waiter) {
         waitersByQuery.remove(waiter.queryId);
         waiter.localPlacement = null;
-        waiter.barrier = Mark.getDefaultInstance();
+        waiter.barrier = LogId.getDefaultInstance();
         waiter.queryId = runtime.requestIds().allocateId();
         waiter.queryEpoch = voters.getEpoch();
         waiter.repliedSites = 0;

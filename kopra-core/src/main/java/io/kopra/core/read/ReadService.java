@@ -17,7 +17,7 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Call;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -125,7 +125,7 @@ public final class ReadService {
     }
 
     private void serveCurrentRead(Replica replica, VoterSet voters, PendingCall call) {
-        Mark mark = replica.getMark();
+        LogId mark = replica.getMark();
         // After a leader change that this replica missed, it is probably no longer a reader.
         boolean hasMissedBallot = mark != null && Ballots.isHigher(mark.getBallot(), replica.getAcceptedBallot());
         promotion.countRead(replica, call.getOrigin().site());

@@ -1,13 +1,13 @@
 package io.kopra.core.replica;
 
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.runtime.TicketQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Volatile hints about a group in use. They are dropped when the group is idle, and start again from nothing. */
 public final class Activity {
     /** The last accept that the leader reported as held by {@link #heldSites}. */
-    public @Nullable Mark heldAccept;
+    public @Nullable LogId heldAccept;
 
     public int heldSites;
 

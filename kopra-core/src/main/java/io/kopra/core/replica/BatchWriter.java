@@ -74,7 +74,7 @@ public final class BatchWriter {
     private String storeStall = "";
     private long nextStoreCheckNanos;
 
-    /** The incarnation whose syncs go to the disk proof, or 0 while the disk is not verified. */
+    /** The incarnation whose syncs go to the sync watermark, or 0 while the disk is not verified. */
     private long provenRunId;
 
     /** Continues after batch {@code lastSequence}. Recovery replayed the WAL from {@code redoSequence}. */
@@ -90,14 +90,14 @@ public final class BatchWriter {
     }
 
     /** Attests every sync from now on. The disk must be verified, or an old one would pass at its next start. */
-    public void startDiskProof(long runId) {
+    public void startSyncWatermark(long runId) {
         provenRunId = runId;
-        updateDiskProof();
+        updateSyncWatermark();
     }
 
-    private void updateDiskProof() {
+    private void updateSyncWatermark() {
         if (provenRunId != 0) {
-            runtime.environment().diskProof().recordSync(provenRunId, syncedSequence);
+            runtime.environment().syncWatermark().recordSync(provenRunId, syncedSequence);
         }
     }
 
@@ -336,7 +336,7 @@ public final class BatchWriter {
             unsyncedSubmitNanos.remove();
             syncedSequence = sequence;
             syncedVoteSequence = hasVotes ? sequence : syncedVoteSequence;
-            updateDiskProof();
+            updateSyncWatermark();
             afterSync.forEach(Runnable::run);
         };
         Runnable onWritten = () -> {
@@ -353,7 +353,7 @@ public final class BatchWriter {
         if (nowNanos >= nextAgingNanos) {
             agedSequence = agingSequence;
             agingSequence = sequence;
-            nextAgingNanos = nowNanos + runtime.intervals().getSettleNanos();
+            nextAgingNanos = nowNanos + runtime.intervals().getAcceptTimeoutNanos();
         }
     }
 

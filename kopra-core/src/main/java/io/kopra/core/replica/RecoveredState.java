@@ -1,7 +1,7 @@
 package io.kopra.core.replica;
 
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.TermTable;
 import java.util.Collection;
@@ -30,5 +30,5 @@ public record RecoveredState(
         Map<Integer, Long> behindCounts,
         Map<Integer, Long> copiedJoinEpochs,
         InterleavedRuns interleavedRuns) {
-    public record LoggedAccept(long sequence, String groupId, Mark logEnd) {}
+    public record LoggedAccept(long sequence, String groupId, LogId logEnd) {}
 }

@@ -16,7 +16,7 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupRecordOrBuilder;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Skip;
 import java.util.ArrayDeque;
@@ -71,7 +71,7 @@ public final class Replica {
     private boolean mayHavePartialRows;
 
     @Nullable
-    Mark mark;
+    LogId mark;
 
     long historyOffset;
 
@@ -229,16 +229,16 @@ public final class Replica {
     }
 
     /** Returns the highest accept of another voter that this replica cannot account for. */
-    public @Nullable Mark getMark() {
+    public @Nullable LogId getMark() {
         return mark;
     }
 
-    public Mark getLogEnd() {
+    public LogId getLogEnd() {
         return Ballots.createMark(acceptedBallot, lastPosition);
     }
 
     /** Returns the higher of the log's end and the mark. */
-    public Mark getHighestKnownAccept() {
+    public LogId getHighestKnownAccept() {
         return mark == null ? getLogEnd() : Ballots.selectHigherMark(mark, getLogEnd());
     }
 

@@ -7,7 +7,7 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Accept;
@@ -170,8 +170,8 @@ public final class ReplicaLog {
     }
 
     /** Marks the replica if it cannot account for {@code accept}. */
-    public void logMarkIfBehind(Replica replica, Mark accept) {
-        Mark mark = replica.getMark();
+    public void logMarkIfBehind(Replica replica, LogId accept) {
+        LogId mark = replica.getMark();
         if (!replica.accountsFor(accept.getBallot(), accept.getPosition())
                 && (mark == null || !Ballots.selectHigherMark(mark, accept).equals(mark))) {
             runtime.events().countEvents(EventCounts.Event.MARKED_GROUPS, mark == null ? 1 : 0);

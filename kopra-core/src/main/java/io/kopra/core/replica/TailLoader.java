@@ -59,7 +59,7 @@ final class TailLoader {
     /** The tails on the heap may wait for the one that is stored, so one load in each settle interval always starts. */
     private void awaitHeapSpace(Runnable startLoad) {
         if (tails.canLoadTail() || !canFreeHeapSpace() || runtime.getNowNanos() >= nextForcedLoadNanos) {
-            nextForcedLoadNanos = runtime.getNowNanos() + runtime.intervals().getSettleNanos();
+            nextForcedLoadNanos = runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos();
             startLoad.run();
         } else {
             runtime.timers().scheduleAfter(runtime.intervals().getLingerNanos(), () -> awaitHeapSpace(startLoad));

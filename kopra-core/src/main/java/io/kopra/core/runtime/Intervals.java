@@ -49,7 +49,7 @@ public record Intervals(long leaseNanos, double driftMargin) {
     }
 
     /** 1 s: before an accept counts as overdue. In a healthy cluster every voter holds it well before. */
-    public long getSettleNanos() {
+    public long getAcceptTimeoutNanos() {
         return leaseNanos / 2;
     }
 

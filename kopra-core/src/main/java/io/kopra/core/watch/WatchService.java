@@ -9,7 +9,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.Placements;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.read.CurrentReads;
 import io.kopra.core.replica.LocalVoter;
@@ -201,7 +201,7 @@ public final class WatchService {
     }
 
     private static boolean isBehind(Replica replica, long logPosition) {
-        Mark mark = replica.getMark();
+        LogId mark = replica.getMark();
         return mark != null && mark.getPosition() > logPosition;
     }
 

@@ -30,7 +30,7 @@ public record BatchNotice(long batchId, long indexes, Content content) {
         APPLIED
     }
 
-    /** Stands for {@link Settled}. {@code isStable} says that each proposal's last position is stable. */
+    /** Stands for {@link StableNotice}. {@code isStable} says that each proposal's last position is stable. */
     public record Settlement(int heldSites, boolean isStable) implements Content {}
 
     /** Returns the message for the proposal at {@code index}, which ends at {@code position}. */
@@ -48,7 +48,7 @@ public record BatchNotice(long batchId, long indexes, Content content) {
             case Progress.COMMITTED -> new Committed(groupId, ballot, position);
             case Progress.APPLIED -> new Applied(groupId, position, 0, false);
             case Settlement(int heldSites, boolean isStable) ->
-                new Settled(groupId, isStable ? position : 0, heldSites, Ballots.createMark(ballot, position));
+                new StableNotice(groupId, isStable ? position : 0, heldSites, Ballots.createMark(ballot, position));
         };
     }
 

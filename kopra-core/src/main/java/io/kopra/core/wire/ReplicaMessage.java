@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A message between two voters of a group. */
-public sealed interface ReplicaMessage permits Accept, Accepted, Committed, Applied, Settled, ControlMessage {
+public sealed interface ReplicaMessage permits Accept, Accepted, Committed, Applied, StableNotice, ControlMessage {
     /** The first field of an encoded message. */
     enum Kind {
         CONTROL,
@@ -43,7 +43,7 @@ public sealed interface ReplicaMessage permits Accept, Accepted, Committed, Appl
             case ACCEPTED -> Accepted.readFields(input);
             case COMMITTED -> Committed.readFields(input);
             case APPLIED -> Applied.readFields(input);
-            case SETTLED -> Settled.readFields(input);
+            case SETTLED -> StableNotice.readFields(input);
         };
     }
 

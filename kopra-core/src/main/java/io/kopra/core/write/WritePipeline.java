@@ -479,7 +479,7 @@ public final class WritePipeline {
             return false;
         }
         if (queue.turns == null) {
-            queue.turns = new TurnQueue(runtime, localVoter);
+            queue.turns = new CommitReservationQueue(runtime, localVoter);
         }
         return queue.turns.tryAddWaiter(call, response, logPosition);
     }

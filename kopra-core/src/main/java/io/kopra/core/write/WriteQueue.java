@@ -39,7 +39,7 @@ final class WriteQueue implements ActiveGroups.Prefetchable {
     RowOverlay overlay;
 
     @Nullable
-    TurnQueue turns;
+    CommitReservationQueue turns;
 
     @Nullable
     LargeCall largeCall;

@@ -159,14 +159,14 @@ class MapPlannerTest {
                 .filteredOn(Member::getIsAbandoned)
                 .as("the abandoned members after all nodes returned")
                 .isEmpty();
-        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
+        assertThat(ShardMaps.isConverged(shardMap)).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 10, 50, 200})
     void addedNodeGetsAnEvenShareWithFewMovesAndFewPeers(int nodesPerSite) {
         shardMap = createMap(5, nodesPerSite, 4096);
-        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
+        assertThat(ShardMaps.isConverged(shardMap)).isTrue();
         addNode("new", 0);
         settleMap();
         assertEvenLoad();
@@ -245,7 +245,7 @@ class MapPlannerTest {
             planOnce(Map.of());
             assertThat(shardMap.getShardsList()).allMatch(shard -> shard.getJoinsCount() <= 1);
         }
-        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
+        assertThat(ShardMaps.isConverged(shardMap)).isTrue();
     }
 
     @Test
@@ -410,12 +410,12 @@ class MapPlannerTest {
     }
 
     private void settleMap() {
-        for (int round = 0; round < 100 && !ShardMaps.isSettled(shardMap); round++) {
+        for (int round = 0; round < 100 && !ShardMaps.isConverged(shardMap); round++) {
             planOnce(shardMap.getMembersList().stream()
                     .filter(member -> member.getState() == MemberState.INVITED)
                     .collect(Collectors.toMap(Member::getMemberId, _ -> 1L)));
         }
-        assertThat(ShardMaps.isSettled(shardMap)).isTrue();
+        assertThat(ShardMaps.isConverged(shardMap)).isTrue();
     }
 
     private void planOnce(Map<Integer, Long> admissionTokens) {

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.GroupRows;
-import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.environment.HeapSyncWatermark;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
@@ -38,7 +38,7 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
     private final NodeSettings.Capacity capacity = NodeSettings.Capacity.computeForHeap(345 << 20);
     private final NodeRuntime runtime = new NodeRuntime(
             new NodeSettings("a1", "a1:1", NodeSettings.Timing.DEFAULT, capacity, NodeSettings.ReadPolicy.ADAPTIVE),
-            new Environment(this, new Random(1), this, new HeapDiskProof(), (_, _, _) -> {}, this, _ -> {}));
+            new Environment(this, new Random(1), this, new HeapSyncWatermark(), (_, _, _) -> {}, this, _ -> {}));
     private final HeapTails tails = new HeapTails(1, 1, capacity.maxBufferedBytes());
     private long nowNanos = 1;
 
@@ -53,7 +53,7 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
         assertThat(loadedReplicas).hasSize(3);
         assertThat(tails.needsEviction()).isTrue();
 
-        advanceTime(runtime.intervals().getSettleNanos());
+        advanceTime(runtime.intervals().getAcceptTimeoutNanos());
         assertThat(loadedReplicas).hasSize(4);
 
         loadedReplicas.forEach(tails::removeReplica);
@@ -81,7 +81,7 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
         Replica systemReplica = startLoad(loader, ShardRecords.SYSTEM_GROUP_ID);
         for (int index = 0; index < 4; index++) {
             startLoad(loader, "g" + index);
-            advanceTime(runtime.intervals().getSettleNanos());
+            advanceTime(runtime.intervals().getAcceptTimeoutNanos());
         }
 
         assertThat(tails.canAcceptLargeEntries(loadedReplicas.getLast())).isFalse();

@@ -7,7 +7,7 @@ import io.kopra.api.proto.Site;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Environment;
-import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.environment.HeapSyncWatermark;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
@@ -56,7 +56,7 @@ public final class TestVoter {
                         submittedBatches.add((StorageBatch) arguments[0]);
                         return storageCallbacks.addAll(List.of((Runnable) arguments[1], (Runnable) arguments[2]));
                     }),
-                    new HeapDiskProof(),
+                    new HeapSyncWatermark(),
                     createUnusable(Network.class),
                     createUnusable(Workers.class),
                     _ -> {}));

@@ -44,9 +44,9 @@ import java.util.Set;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the classes of procedure jars, with calls of {@link Checkpoints} at loops, array allocations and exits. */
+/** Loads the classes of procedure jars, with calls of {@link CancellationChecks} at loops, array allocations and exits. */
 final class InstrumentingClassLoader extends URLClassLoader {
-    private static final ClassDesc CHECKPOINTS = ClassDesc.of(Checkpoints.class.getName());
+    private static final ClassDesc CHECKPOINTS = ClassDesc.of(CancellationChecks.class.getName());
     private static final Set<String> EXIT_METHODS =
             Set.of("Ljava/lang/System;exit", "Ljava/lang/Runtime;exit", "Ljava/lang/Runtime;halt");
     private static final String EXIT_REPLACEMENT = "refuseExit";

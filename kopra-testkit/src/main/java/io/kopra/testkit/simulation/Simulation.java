@@ -81,7 +81,7 @@ final class Simulation {
         // These requests repair every group, so the other runs leave all that the faults did to the background work.
         if (random.nextBoolean()) {
             observer.onNotice("progress phase");
-            awaitDiskProofs();
+            awaitSyncWatermarks();
             List<Integer> healthySites = new ArrayList<>(settings.topology().listSites());
             healthySites.removeAll(faults.failMinority());
             liveness.checkProgress(workload.getGroupIds(), healthySites, random);
@@ -104,14 +104,14 @@ final class Simulation {
     }
 
     /** A rebooted node counts as failed until it has verified its disk, for which it needs more than a majority. */
-    private void awaitDiskProofs() {
+    private void awaitSyncWatermarks() {
         List<Machine> machines = cluster.getMembership().getLatestMap().getMembersList().stream()
                 .map(cluster::getMachine)
                 .toList();
         Violation.requireTrue(
                 cluster.getScheduler()
                         .runUntil(
-                                () -> machines.stream().allMatch(Machine::hasDiskProof),
+                                () -> machines.stream().allMatch(Machine::hasSyncWatermark),
                                 VERIFICATION_TIMEOUT_LEASES
                                         * cluster.getSettings().getLeaseNanos()),
                 "progress",

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Forced starts of nodes that have lost their disk proofs, but no data. */
+/** Forced starts of nodes that have lost their sync watermarks, but no data. */
 class ForcedStartScenarioTest {
     private record BlockedStart(Machine forced, String groupId, Runnable restartNeighbor) {}
 

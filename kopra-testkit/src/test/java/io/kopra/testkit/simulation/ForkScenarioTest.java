@@ -13,7 +13,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
-import io.kopra.core.environment.DiskProof;
+import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
@@ -51,7 +51,7 @@ class ForkScenarioTest {
 
     @Test
     @KnownBug(name = "k3_snapshot_with_disk_proof_loses_commit", failure = "the acknowledged commits")
-    void commitSurvivesASnapshotThatIncludesTheDiskProof() {
+    void commitSurvivesASnapshotThatIncludesTheSyncWatermark() {
         commitAndRollBack(1, true);
 
         assertThat(script.readCount(GROUP_ID, B)).as("the acknowledged commits").isOne();
@@ -161,20 +161,20 @@ class ForkScenarioTest {
     }
 
     /** Leaves A cut off until the returned action runs. */
-    private Runnable commitAndRollBack(int commitCount, boolean restoresProof) {
+    private Runnable commitAndRollBack(int commitCount, boolean restoresWatermark) {
         Runnable restartB = script.getMachine(B).killProcess();
         script.runFor(LEASE_NANOS);
         MachineData data = script.getMachine(C).getData();
         MachineData.Backup backup = data.createBackup();
-        DiskProof proof = script.getHardware(C).proof;
-        long runId = proof.getRunId();
-        long syncedSequence = proof.getSyncedSequence();
+        SyncWatermark watermark = script.getHardware(C).watermark;
+        long runId = watermark.getRunId();
+        long syncedSequence = watermark.getSyncedSequence();
         script.commitWrites(A, List.of(GROUP_ID), commitCount);
         script.runFor(LEASE_NANOS);
         Runnable heal = script.isolateSites(A);
-        data.restoreBackup(backup, restoresProof).run();
-        if (restoresProof) {
-            proof.recordSync(runId, syncedSequence);
+        data.restoreBackup(backup, restoresWatermark).run();
+        if (restoresWatermark) {
+            watermark.recordSync(runId, syncedSequence);
         }
         restartB.run();
         script.runFor(2 * LEASE_NANOS);

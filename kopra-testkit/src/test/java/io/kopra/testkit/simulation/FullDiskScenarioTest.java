@@ -359,7 +359,7 @@ class FullDiskScenarioTest {
             script.runFor(LEASE_NANOS / 10);
         }
 
-        assertThat(ShardMaps.isSettled(script.cluster.getMembership().getLatestMap()))
+        assertThat(ShardMaps.isConverged(script.cluster.getMembership().getLatestMap()))
                 .isFalse();
         releases.forEach(Runnable::run);
         script.awaitSettledMembers();

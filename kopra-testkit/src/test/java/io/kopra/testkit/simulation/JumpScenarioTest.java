@@ -43,13 +43,13 @@ class JumpScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void positionsAreNotReusedAfterEveryDiskIsRestored(boolean keepsProofs) {
+    void positionsAreNotReusedAfterEveryDiskIsRestored(boolean keepsWatermarks) {
         List<Runnable> restarts = stopSites(ALL_SITES);
         List<MachineData.Backup> backups = createBackups(ALL_SITES);
         restarts.forEach(Runnable::run);
         long lostPosition = commitLostWrites();
 
-        restoreBackups(ALL_SITES, backups, keepsProofs);
+        restoreBackups(ALL_SITES, backups, keepsWatermarks);
 
         assertRefusesPosition(A, lostPosition);
     }
@@ -118,7 +118,7 @@ class JumpScenarioTest {
     void positionsDoNotJumpAfterAMinorityRebootsOrEveryProcessRestarts() {
         List.of(A, B).forEach(site -> script.getMachine(site).cutPower().run());
         script.runUntil(() -> ALL_SITES.stream()
-                .allMatch(site -> isRunning(site) && script.getMachine(site).hasDiskProof()));
+                .allMatch(site -> isRunning(site) && script.getMachine(site).hasSyncWatermark()));
         stopSites(ALL_SITES).forEach(Runnable::run);
 
         assertThat(script.commitWrite(A)).isLessThan(10);
@@ -620,7 +620,7 @@ class JumpScenarioTest {
     private void rebootAllSites() {
         ALL_SITES.forEach(site -> script.getMachine(site).cutPower().run());
         script.runUntil(() -> ALL_SITES.stream()
-                .allMatch(site -> isRunning(site) && script.getMachine(site).hasDiskProof()));
+                .allMatch(site -> isRunning(site) && script.getMachine(site).hasSyncWatermark()));
         script.runFor(2 * LEASE_NANOS);
     }
 
@@ -652,12 +652,13 @@ class JumpScenarioTest {
                 .toList();
     }
 
-    private void restoreBackups(List<Integer> sites, List<MachineData.Backup> backups, boolean keepsProofs) {
+    private void restoreBackups(List<Integer> sites, List<MachineData.Backup> backups, boolean keepsWatermarks) {
         // The safety checks would report the commits that the rollback loses.
         script.cluster.removeObserver(script.testbed.checker());
         List<Runnable> restarts = IntStream.range(0, sites.size())
-                .mapToObj(index ->
-                        script.getMachine(sites.get(index)).getData().restoreBackup(backups.get(index), keepsProofs))
+                .mapToObj(index -> script.getMachine(sites.get(index))
+                        .getData()
+                        .restoreBackup(backups.get(index), keepsWatermarks))
                 .toList();
         script.runFor(LEASE_NANOS);
         restarts.forEach(Runnable::run);

@@ -123,7 +123,7 @@ class MapForkScenarioTest {
     private void rebootMachine(Machine machine) {
         script.runFor(5 * LEASE_NANOS);
         machine.cutPower().run();
-        script.runUntil(machine::hasDiskProof);
+        script.runUntil(machine::hasSyncWatermark);
         script.runFor(5 * LEASE_NANOS);
     }
 

@@ -82,7 +82,7 @@ class MembershipScenarioTest {
     void plannedMoveOfTheLeaderAndReaderWaitsForNoLease() {
         replaceNode(A);
         long slowestNanos = 0;
-        while (!ShardMaps.isSettled(script.cluster.getMembership().getLatestMap())) {
+        while (!ShardMaps.isConverged(script.cluster.getMembership().getLatestMap())) {
             slowestNanos = Math.max(slowestNanos, script.commitWrites(B, List.of(GROUP_ID), 1));
         }
         assertThat(slowestNanos).isLessThan(LEASE_NANOS / 2);
@@ -127,7 +127,8 @@ class MembershipScenarioTest {
         Runnable reconnect = script.addRule(LinkRule.cutLinks((_, receiver) -> receiver.equals(oldLeader)));
         deliverAccepts.run();
         replaceNode(A);
-        script.runUntil(() -> ShardMaps.isSettled(script.cluster.getMembership().getLatestMap()));
+        script.runUntil(
+                () -> ShardMaps.isConverged(script.cluster.getMembership().getLatestMap()));
         deliverMessages.run();
         long position = script.commitWrite(A);
 
@@ -402,7 +403,8 @@ class MembershipScenarioTest {
     private void wipeAndRebuild(int site) {
         script.getMachine(site).getData().wipeDisks().run();
         script.runUntil(() -> isJoining(0));
-        script.runUntil(() -> ShardMaps.isSettled(script.cluster.getMembership().getLatestMap()));
+        script.runUntil(
+                () -> ShardMaps.isConverged(script.cluster.getMembership().getLatestMap()));
         script.runFor(LEASE_NANOS);
     }
 

@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Schedules in which the only site's disk is behind its proof. */
+/** Schedules in which the only site's disk is behind its watermark. */
 class SingleSiteScenarioTest {
     private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(1));
 

@@ -42,21 +42,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Schedules in which a node starts with no proof of its disk, and the peers that it reaches have not seen a loss. */
+/** Schedules in which a node starts with no watermark of its disk, and the peers that it reaches have not seen a loss. */
 class StartupScenarioTest {
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
 
     @ParameterizedTest
     @CsvSource({"true, false", "true, true", "false, false", "false, true"})
-    void nodeDoesNotVouchForItsOwnDisk(boolean isRolledBack, boolean keepsProof) {
+    void nodeDoesNotVouchForItsOwnDisk(boolean isRolledBack, boolean keepsWatermark) {
         MachineData.Backup backup = getData(C).createBackup();
         Runnable healWitnesses = script.isolateSites(D, E);
         script.sentMessages.clear();
         PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
         awaitVote(C);
         Runnable restart = isRolledBack
-                ? getData(C).restoreBackup(backup, keepsProof)
-                : getData(C).damageLastFrame(keepsProof);
+                ? getData(C).restoreBackup(backup, keepsWatermark)
+                : getData(C).damageLastFrame(keepsWatermark);
         script.awaitSuccesses(List.of(write));
         Runnable heal = script.isolateSites(A, B);
         healWitnesses.run();
@@ -326,7 +326,7 @@ class StartupScenarioTest {
     }
 
     @Test
-    void oldDiskGetsNoProofBeforeItsResyncIsComplete() {
+    void oldDiskGetsNoWatermarkBeforeItsResyncIsComplete() {
         Runnable restart = commitAndRollBack(C);
         Runnable healA = script.isolateSites(A);
         Runnable allowCopies = script.addRule(transmission -> {
@@ -343,26 +343,26 @@ class StartupScenarioTest {
         script.getMachine(C).killProcess().run();
 
         assertKeepsWaiting(C);
-        assertThat(script.getMachine(C).hasDiskProof()).isFalse();
+        assertThat(script.getMachine(C).hasSyncWatermark()).isFalse();
         healA.run();
         healB.run();
         assertCommitSurvives();
     }
 
-    /** If the disk that the old proof attests were put back, it would pass without the votes of the new incarnation. */
+    /** If the disk that the old watermark attests were put back, it would pass without the votes of the new incarnation. */
     @Test
-    void oldProofIsErasedBeforeTheNodeVotesAgain() {
+    void oldWatermarkIsErasedBeforeTheNodeVotesAgain() {
         MachineData.Backup backup = getData(C).createBackup();
         Runnable reveal = hideProgress(List.of(C));
         script.commitWrite(A);
-        long oldRunId = script.getHardware(C).proof.getRunId();
+        long oldRunId = script.getHardware(C).watermark.getRunId();
         script.isolateSites(A);
         getData(C).restoreBackup(backup, true).run();
         reveal.run();
 
         awaitRunning(C);
 
-        assertThat(script.getHardware(C).proof.getRunId()).isNotEqualTo(oldRunId);
+        assertThat(script.getHardware(C).watermark.getRunId()).isNotEqualTo(oldRunId);
     }
 
     @Test
@@ -382,7 +382,7 @@ class StartupScenarioTest {
     }
 
     @Test
-    void bareMajorityIsEnoughWithAProofOrOnTheOperatorsWord() {
+    void bareMajorityIsEnoughWithAWatermarkOrOnTheOperatorsWord() {
         script.commitWrite(A);
         script.isolateSites(A, B);
         script.getMachine(C).killProcess().run();

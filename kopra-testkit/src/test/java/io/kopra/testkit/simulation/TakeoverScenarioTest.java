@@ -250,7 +250,7 @@ class TakeoverScenarioTest {
         assertServedLocally(A, GROUP_ID);
     }
 
-    /** With no proof of its disk, B cannot tell a term that it missed from one that it promised and lost. */
+    /** With no watermark of its disk, B cannot tell a term that it missed from one that it promised and lost. */
     @Test
     void resyncFetchesTheTerm() {
         Runnable restart = script.getMachine(B).cutPower();

@@ -74,9 +74,9 @@ class UnadmittedSenderScenarioTest {
     @Test
     void processThatASnapshotHasTakenBackCastsNoVoteForAPeerThatHasSeenMore() {
         script.getMachine(B).getData().allowLossReport();
-        long sequence = script.getHardware(B).proof.getSyncedSequence();
+        long sequence = script.getHardware(B).watermark.getSyncedSequence();
         script.getMachine(A)
-                .deliverFrame(createFrameOfCopy(script.getHardware(B).proof.getRunId())
+                .deliverFrame(createFrameOfCopy(script.getHardware(B).watermark.getRunId())
                         .setSenderMemberId(2)
                         .setSenderAddress("b1:1")
                         .setReceiverMemberId(1)
@@ -100,9 +100,9 @@ class UnadmittedSenderScenarioTest {
         script.runFor(LEASE_NANOS);
         Runnable heal = script.isolateSites(A);
         script.runFor(LEASE_NANOS / 10);
-        long lostSequence = script.getHardware(B).proof.getSyncedSequence() + 1;
+        long lostSequence = script.getHardware(B).watermark.getSyncedSequence() + 1;
         if (hasLostBatch) {
-            Frame frame = createFrameOfCopy(script.getHardware(B).proof.getRunId())
+            Frame frame = createFrameOfCopy(script.getHardware(B).watermark.getRunId())
                     .setSenderMemberId(2)
                     .setSenderAddress("b1:1")
                     .setReceiverMemberId(1)
@@ -112,7 +112,7 @@ class UnadmittedSenderScenarioTest {
             script.getMachine(A).runOnNode(node -> node.receiveFrame(frame));
         }
         script.commitWrites(B, List.of(ScriptedCluster.GROUP_ID), 5);
-        assertThat(script.getHardware(B).proof.getSyncedSequence()).isGreaterThan(lostSequence);
+        assertThat(script.getHardware(B).watermark.getSyncedSequence()).isGreaterThan(lostSequence);
         if (restartsPeer) {
             script.getMachine(A).killProcess().run();
         }

@@ -8,7 +8,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kopra.core.environment.DiskProof;
+import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.testkit.simulation.ScriptedCluster.SentMessage;
 import io.kopra.testkit.simulation.cluster.MachineData;
@@ -52,7 +52,7 @@ class UnobservedSyncScenarioTest {
         long position = script.commitWrite(A) + 1;
         script.runFor(LEASE_NANOS);
         MachineData data = script.getMachine(A).getData();
-        DiskProof proof = script.getHardware(A).proof;
+        SyncWatermark watermark = script.getHardware(A).watermark;
 
         Runnable reconnectC = script.isolateSites(C);
         Runnable deliverVotes = script.dropMessages(message -> isSyncObserved && message.isAccepted());
@@ -62,17 +62,17 @@ class UnobservedSyncScenarioTest {
         script.runUntil(() -> script.sentMessages.stream().anyMatch(SentMessage::isAccepted));
         script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
         Runnable resumeEventLoop = script.getHardware(A).pause.addHold();
-        long provenSequence = proof.getSyncedSequence();
+        long provenSequence = watermark.getSyncedSequence();
         resumeSync.run();
         script.runUntil(() -> script.testbed.checker().findPosition(GROUP_ID, lostAction.id()) >= position);
         assertThat(data.getObservedSequence()).isEqualTo(provenSequence);
-        assertThat(proof.getSyncedSequence()).isEqualTo(provenSequence);
+        assertThat(watermark.getSyncedSequence()).isEqualTo(provenSequence);
 
         resumeEventLoop.run();
         if (isSyncObserved) {
-            script.runUntil(() -> proof.getSyncedSequence() > provenSequence);
-            // Simulates a defective node that runs a sync callback without advancing its disk proof.
-            proof.recordSync(proof.getRunId(), provenSequence);
+            script.runUntil(() -> watermark.getSyncedSequence() > provenSequence);
+            // Simulates a defective node that runs a sync callback without advancing its sync watermark.
+            watermark.recordSync(watermark.getRunId(), provenSequence);
         }
         Runnable restart = data.damageLastFrame(true);
         Runnable reconnectB = script.isolateSites(B);

@@ -13,7 +13,7 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListedHeader;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.Skip;
@@ -172,8 +172,8 @@ final class CopyPage {
         });
     }
 
-    static boolean isLogHigher(GroupHeader header, Mark logEnd) {
-        Mark listedEnd = Ballots.createMark(header.getAcceptedBallot(), header.getLastPosition());
+    static boolean isLogHigher(GroupHeader header, LogId logEnd) {
+        LogId listedEnd = Ballots.createMark(header.getAcceptedBallot(), header.getLastPosition());
         return !Ballots.selectHigherMark(logEnd, listedEnd).equals(logEnd);
     }
 
@@ -331,7 +331,7 @@ final class CopyPage {
 
     private static int findHigherLog(Group group) {
         Replica replica = group.getReplica();
-        Mark logEnd = replica.getLogEnd();
+        LogId logEnd = replica.getLogEnd();
         return group.findSource(
                 header -> header.getCommitPosition() > replica.getCommitPosition() || isLogHigher(header, logEnd));
     }

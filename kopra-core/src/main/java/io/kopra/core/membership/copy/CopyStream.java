@@ -9,7 +9,7 @@ import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.ReplicaCodec;
@@ -181,7 +181,7 @@ final class CopyStream implements AutoCloseable {
         }
 
         private GroupRecord.Builder addTail(GroupRecord.Builder record) {
-            Mark receiverEnd = Ballots.createMark(
+            LogId receiverEnd = Ballots.createMark(
                     receiver.getLogEnd().getBallot(),
                     Math.max(receiver.getLogEnd().getPosition(), commitPosition));
             if (CopyPage.isLogHigher(header, receiverEnd)) {

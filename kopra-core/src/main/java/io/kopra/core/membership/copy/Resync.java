@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Gives a node with no proof of its disk every promise and accept that a lost vote of its own could have supported. Each
+ * Gives a node with no watermark of its disk every promise and accept that a lost vote of its own could have supported. Each
  * source names the shards that have such groups, and the {@link ShardCopier} then pulls the difference. The start-up
  * check has already made sure that no lost vote can join a vote that a source casts later (journal/start-up.md).
  */

@@ -70,7 +70,7 @@ public final class ShardCleaner {
     public void reviewShards() {
         ShardMap shardMap = topology.getShardMap();
         // An abandoned member may have the only copy of commits, and sets its data aside when it is replaced.
-        boolean keepsAllData = ShardRecords.isAbandoned(shardMap, topology.getMemberId());
+        boolean keepsAllData = ShardRecords.isEvicted(shardMap, topology.getMemberId());
         Member member = ShardRecords.findMemberById(shardMap, topology.getMemberId());
         boolean keepsRecoveredData = member != null && member.getKeepsRecoveredData();
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {

@@ -205,11 +205,11 @@ final class ShardCopy {
     private void comparePageIfListed(boolean isOverdue) {
         Shard record = getRecord();
         List<Integer> unansweredIds = listUnansweredSources();
-        boolean canGiveUpRows = canGiveUpRows(unansweredIds);
+        boolean canDeclareRowsLost = canDeclareRowsLost(unansweredIds);
         if (isOverdue && resync != null) {
             unansweredIds.forEach(copier::recordSilentSource);
         }
-        boolean needsMajority = !canGiveUpRows && (resync == null || !unansweredIds.isEmpty());
+        boolean needsMajority = !canDeclareRowsLost && (resync == null || !unansweredIds.isEmpty());
         if (needsMajority && SiteSets.countSites(completeSites) < ShardRecords.getMajority(record)) {
             return;
         }
@@ -235,7 +235,7 @@ final class ShardCopy {
                 replicaLog,
                 shard,
                 listings,
-                canGiveUpRows ? earlierStablePositions : Map.of());
+                canDeclareRowsLost ? earlierStablePositions : Map.of());
         if (resync != null) {
             listedPage.allowMissingRows();
         }
@@ -261,7 +261,7 @@ final class ShardCopy {
      * Returns whether this node may decide that a group's rows are lost. Replicas would differ if two joining members
      * decided differently, so one at a time does, and only on listings from every member that may hold data.
      */
-    private boolean canGiveUpRows(List<Integer> unansweredIds) {
+    private boolean canDeclareRowsLost(List<Integer> unansweredIds) {
         int ownId = topology.getMemberId();
         return recoveryEpoch != 0
                 && unansweredIds.isEmpty()
@@ -283,7 +283,7 @@ final class ShardCopy {
             receiver.requestChunks();
         } else if (next != null || !current.canFinish()) {
             earlierStablePositions =
-                    canGiveUpRows(listUnansweredSources()) ? current.collectStablePositions() : Map.of();
+                    canDeclareRowsLost(listUnansweredSources()) ? current.collectStablePositions() : Map.of();
             restartPage();
         } else {
             current.finishGroups(copier.getChangeLog());
@@ -358,7 +358,7 @@ final class ShardCopy {
         if (step != null) {
             deferredStep = null;
             step.run();
-        } else if (page == null && elapsedNanos >= intervals.getSettleNanos()) {
+        } else if (page == null && elapsedNanos >= intervals.getAcceptTimeoutNanos()) {
             requestListings();
             comparePageIfListed(true);
         } else if (receiver != null && !receiver.tryRepeatRequest(!copier.isUnreachable(sourceId))) {

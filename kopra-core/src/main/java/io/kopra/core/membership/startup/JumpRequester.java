@@ -93,7 +93,8 @@ public final class JumpRequester {
     private List<Integer> updateSkippedIds(Member ownMember) {
         List<Integer> skippedIds = new ArrayList<>();
         for (int memberId : abandonedIds) {
-            if (givenUpIds.contains(memberId) || ShardRecords.isGivenUp(topology.getShardMap(), memberId, ownMember)) {
+            if (givenUpIds.contains(memberId)
+                    || ShardRecords.isEvictedFromShards(topology.getShardMap(), memberId, ownMember)) {
                 givenUpIds.add(memberId);
             } else {
                 skippedIds.add(memberId);

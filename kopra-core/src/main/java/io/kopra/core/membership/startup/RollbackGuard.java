@@ -107,10 +107,10 @@ public final class RollbackGuard {
                 Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         if (loss != null) {
             // Once a forced node votes, a map decides which side is rebuilt. Otherwise both could be.
-            boolean isAbandoned = (topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId()))
+            boolean isEvicted = (topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId()))
                     || ShardRecords.isLossReportIgnored(
                             topology.getShardMap(), nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion());
-            if (!isAbandoned && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
+            if (!isEvicted && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
                 reportLoss(loss);
             }
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {
@@ -131,7 +131,7 @@ public final class RollbackGuard {
         }
     }
 
-    /** A resync makes up for lost votes, but a node with a disk proof has voted without one. */
+    /** A resync makes up for lost votes, but a node with a sync watermark has voted without one. */
     private void reportLoss(String loss) {
         String risk = ". This node may have voted since, so acknowledged commits may be lost";
         runtime.environment().dataLossHandler().accept(nodeRecord.hasResyncBaseline() ? loss : loss + risk);

@@ -3,7 +3,7 @@ package io.kopra.core.membership.startup;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.environment.DiskProof;
+import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
@@ -19,8 +19,8 @@ public final class Runs {
     /** A peer that has missed more restarts than this has seen nothing that the disk could lack. */
     private static final int MAX_RUNS = 64;
 
-    /** What a {@link DiskProof} shows of a disk. */
-    enum ProofResult {
+    /** What a {@link SyncWatermark} shows of a disk. */
+    enum WatermarkResult {
         INTACT,
         BEHIND,
         UNKNOWN
@@ -67,22 +67,22 @@ public final class Runs {
                         .formatted(peerAddress, seen.getIncarnation(), seen.getSyncedSequence(), endSequence);
     }
 
-    static ProofResult checkProof(NodeRecord own, long lastSequence, long provenRunId, long provenSequence) {
+    static WatermarkResult checkWatermark(NodeRecord own, long lastSequence, long provenRunId, long provenSequence) {
         List<Long> runIds = own.getRunsList().stream().map(Run::getRunId).toList();
         if (provenRunId == 0 || runIds.isEmpty()) {
-            return ProofResult.UNKNOWN;
+            return WatermarkResult.UNKNOWN;
         }
         if (provenRunId == runIds.getLast()) {
-            return provenSequence <= lastSequence ? ProofResult.INTACT : ProofResult.BEHIND;
+            return provenSequence <= lastSequence ? WatermarkResult.INTACT : WatermarkResult.BEHIND;
         }
-        // A kill may come between the one batch that starts an incarnation and its proof. Such incarnations cast no
+        // A kill may come between the one batch that starts an incarnation and its watermark. Such incarnations cast no
         // vote.
         int index = runIds.indexOf(provenRunId);
         long provenRunEnd = own.getRuns(index + 1).getPreviousSequence();
         if (index >= 0 && provenSequence <= provenRunEnd && lastSequence - provenRunEnd == runIds.size() - 1 - index) {
-            return ProofResult.INTACT;
+            return WatermarkResult.INTACT;
         }
-        return index >= 0 || runIds.size() == MAX_RUNS ? ProofResult.UNKNOWN : ProofResult.BEHIND;
+        return index >= 0 || runIds.size() == MAX_RUNS ? WatermarkResult.UNKNOWN : WatermarkResult.BEHIND;
     }
 
     static PeerRecord findPeerRecord(NodeRecord own, int memberId) {

@@ -5,7 +5,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
-import io.kopra.core.environment.DiskProof;
+import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares a starting node's disk with what its peers have seen of it, and decides when its next incarnation may begin.
  *
- * <p>With a {@link DiskProof} the disk is intact, and a majority with this node is enough. Without one, it may have lost
+ * <p>With a {@link SyncWatermark} the disk is intact, and a majority with this node is enough. Without one, it may have lost
  * votes that a leader holds or has yet to receive. Those are fenced first: by every peer, which ignores the earlier
  * incarnations from its report on, or else by a new epoch. The incarnation then starts with a resync.
  *
@@ -68,7 +68,7 @@ public final class StartupCheck {
     /** The shards in which this node may have lost votes. */
     private Set<Shard> unprovenShards = Set.of();
 
-    /** The proof shows a loss, and no other site can make up for it. */
+    /** The watermark shows a loss, and no other site can make up for it. */
     private boolean hasUnrecoverableLoss;
 
     /** No voter of this node's shards had run when this process started. */
@@ -98,15 +98,15 @@ public final class StartupCheck {
         diskShardMap = shardMap;
         copiedJoinEpochs = recovered.copiedJoinEpochs();
         lastSequence = recovered.lastSequence();
-        DiskProof proof = runtime.environment().diskProof();
-        proof.selectMember(
+        SyncWatermark watermark = runtime.environment().syncWatermark();
+        watermark.selectMember(
                 nodeRecord.getClusterId(),
                 nodeRecord.getMemberId(),
                 runtime.settings().address());
-        Runs.ProofResult proofResult =
-                Runs.checkProof(nodeRecord, lastSequence, proof.getRunId(), proof.getSyncedSequence());
-        isDiskProven = isNewMember || proofResult == Runs.ProofResult.INTACT;
-        hasUnrecoverableLoss = shardMap.getSitesCount() == 1 && proofResult == Runs.ProofResult.BEHIND;
+        Runs.WatermarkResult watermarkResult =
+                Runs.checkWatermark(nodeRecord, lastSequence, watermark.getRunId(), watermark.getSyncedSequence());
+        isDiskProven = isNewMember || watermarkResult == Runs.WatermarkResult.INTACT;
+        hasUnrecoverableLoss = shardMap.getSitesCount() == 1 && watermarkResult == Runs.WatermarkResult.BEHIND;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
         reports = new PeerReports(nodeRecord);
         fallbackState = FallbackStates.loadState(runtime, shardMap);

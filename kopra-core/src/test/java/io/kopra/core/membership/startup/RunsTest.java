@@ -52,15 +52,15 @@ class RunsTest {
         "55, 100, UNKNOWN",
         "0, 0, UNKNOWN"
     })
-    void trustsOnlyAProofOfTheLatestIncarnation(long runId, long sequence, Runs.ProofResult expected) {
-        assertThat(Runs.checkProof(OWN_RECORD, 200, runId, sequence)).isEqualTo(expected);
+    void trustsOnlyAWatermarkOfTheLatestIncarnation(long runId, long sequence, Runs.WatermarkResult expected) {
+        assertThat(Runs.checkWatermark(OWN_RECORD, 200, runId, sequence)).isEqualTo(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"101, 100, INTACT", "101, 101, UNKNOWN", "102, 100, UNKNOWN"})
-    void trustsAnEarlierProofIfLaterIncarnationsOnlySavedThemselves(
-            long lastSequence, long provenSequence, Runs.ProofResult expected) {
-        assertThat(Runs.checkProof(OWN_RECORD, lastSequence, 55, provenSequence))
+    void trustsAnEarlierWatermarkIfLaterIncarnationsOnlySavedThemselves(
+            long lastSequence, long provenSequence, Runs.WatermarkResult expected) {
+        assertThat(Runs.checkWatermark(OWN_RECORD, lastSequence, 55, provenSequence))
                 .isEqualTo(expected);
     }
 

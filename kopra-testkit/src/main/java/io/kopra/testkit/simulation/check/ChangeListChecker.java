@@ -9,7 +9,7 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LeaseReply;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.AttachedMaps;
 import io.kopra.testkit.simulation.cluster.Violation;
@@ -27,10 +27,10 @@ import java.util.function.Function;
 final class ChangeListChecker {
     /** Tells whether a member durably holds or has marked an accept. */
     interface HeldAccepts {
-        boolean isHeld(int memberId, String groupId, Mark accept);
+        boolean isHeld(int memberId, String groupId, LogId accept);
     }
 
-    private record AcceptId(String groupId, Mark mark) {}
+    private record AcceptId(String groupId, LogId mark) {}
 
     /** An accept in the grantor's WAL batch {@code sequence}, and the latest epoch of its shard at that time. */
     private record DurableAccept(AcceptId id, long sequence, long epoch) {}
@@ -40,7 +40,7 @@ final class ChangeListChecker {
     /** The state of one process. */
     private static final class Grantor {
         final Map<AcceptId, Integer> readerSites = new HashMap<>();
-        final Map<HolderGroup, Mark> listedMarks = new HashMap<>();
+        final Map<HolderGroup, LogId> listedMarks = new HashMap<>();
         final Map<Integer, List<DurableAccept>> unpassedAcceptsByHolderId = new HashMap<>();
 
         /** The latest map that the process has attached to a frame. It need not be durable on any member. */
@@ -59,7 +59,7 @@ final class ChangeListChecker {
 
     /** Learns the readers of an accept that is delivered to {@code memberId}. */
     void recordDeliveredAccept(int memberId, Accept accept) {
-        Mark mark = Ballots.createMark(
+        LogId mark = Ballots.createMark(
                 accept.ballot(), accept.firstPosition() + accept.entries().size() - 1);
         getGrantor(memberId)
                 .readerSites
@@ -106,9 +106,9 @@ final class ChangeListChecker {
         while (!accepts.isEmpty() && accepts.getFirst().sequence <= reply.getReaderCursor()) {
             DurableAccept accept = accepts.removeFirst();
             String groupId = accept.id.groupId;
-            Mark mark = accept.id.mark;
-            Mark listed =
-                    grantor.listedMarks.getOrDefault(new HolderGroup(holderId, groupId), Mark.getDefaultInstance());
+            LogId mark = accept.id.mark;
+            LogId listed =
+                    grantor.listedMarks.getOrDefault(new HolderGroup(holderId, groupId), LogId.getDefaultInstance());
             Violation.requireTrue(
                     accept.epoch != getLatestRecord.apply(groupId).getEpoch()
                             || accept.epoch > frame.getShardMapVersion()

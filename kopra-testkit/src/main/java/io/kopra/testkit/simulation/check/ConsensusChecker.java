@@ -9,7 +9,7 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
@@ -17,7 +17,7 @@ import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
-import io.kopra.core.wire.Settled;
+import io.kopra.core.wire.StableNotice;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -156,7 +156,7 @@ final class ConsensusChecker {
             case Accept accept -> announcePosition(accept.commitPosition(), voter.name);
             case Committed committed -> announcePosition(committed.position(), voter.name);
             case ControlMessage control -> checkControlMessage(voter, control.content());
-            case Applied _, Settled _ -> {}
+            case Applied _, StableNotice _ -> {}
         }
     }
 
@@ -351,7 +351,7 @@ final class ConsensusChecker {
     }
 
     /** Returns whether the member durably holds or has marked {@code accept}, or has promised a higher ballot. */
-    boolean isHeld(int memberId, Mark accept) {
+    boolean isHeld(int memberId, LogId accept) {
         VoterImage voter = getVoter(memberId);
         return voter.coversPosition(accept.getBallot(), accept.getPosition())
                 || BALLOT_ORDER.compare(voter.promisedBallot, accept.getBallot()) > 0;

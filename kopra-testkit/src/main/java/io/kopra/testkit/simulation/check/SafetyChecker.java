@@ -107,7 +107,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     public void onBatchesLost(Machine machine, long lastSequence) {
         int memberId = machine.getData().getMemberId();
         // Only this case equals a torn write. After any other loss, the node must fetch its votes from its peers.
-        if (machine.hasDiskProof() && machine.getData().getObservedSequence() <= lastSequence) {
+        if (machine.hasSyncWatermark() && machine.getData().getObservedSequence() <= lastSequence) {
             for (GroupChecks checks : checksByGroupId.values()) {
                 checks.consensus.revokeUnobservedVotes(memberId, lastSequence);
                 checks.history.truncateEntries(checks.consensus.getChosenPosition());

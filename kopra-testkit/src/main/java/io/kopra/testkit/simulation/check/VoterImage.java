@@ -5,7 +5,7 @@ import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -14,7 +14,7 @@ final class VoterImage {
     final String name;
     Ballot promisedBallot = Ballot.getDefaultInstance();
     Ballot acceptedBallot = Ballot.getDefaultInstance();
-    Mark highestMark = Mark.getDefaultInstance();
+    LogId highestMark = LogId.getDefaultInstance();
     long commitPosition;
     long lastPosition;
     boolean hasRows = true;
@@ -104,7 +104,7 @@ final class VoterImage {
                 || isAtLeast(highestMark.getBallot(), highestMark.getPosition(), ballot, position);
     }
 
-    void raiseMark(Mark mark) {
+    void raiseMark(LogId mark) {
         raisePromise(mark.getBallot());
         if (isAtLeast(mark.getBallot(), mark.getPosition(), highestMark.getBallot(), highestMark.getPosition())) {
             highestMark = mark;

@@ -1,14 +1,14 @@
 package io.kopra.testkit.simulation.cluster;
 
-import io.kopra.core.environment.DiskProof;
-import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.environment.HeapSyncWatermark;
+import io.kopra.core.environment.SyncWatermark;
 
 /** The parts of a machine that outlive its processes, and the controls by which faults degrade them. */
 public final class Hardware {
     public final SimulatedClock clock;
     public final SimulatedDisk disk;
     public final SimulatedStore store;
-    public DiskProof proof = new HeapDiskProof();
+    public SyncWatermark watermark = new HeapSyncWatermark();
 
     /** Stops the event loop. Clocks keep running. */
     public final Suspension pause = new Suspension();

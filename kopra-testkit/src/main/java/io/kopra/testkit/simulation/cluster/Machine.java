@@ -8,7 +8,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.environment.HeapSyncWatermark;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.node.Node;
@@ -87,8 +87,8 @@ public final class Machine {
     }
 
     /** Returns whether the node has verified its disk in its latest incarnation, and the machine has not rebooted since. */
-    public boolean hasDiskProof() {
-        return hardware.proof.getRunId() != 0 && hardware.proof.getRunId() == data.getRunId();
+    public boolean hasSyncWatermark() {
+        return hardware.watermark.getRunId() != 0 && hardware.watermark.getRunId() == data.getRunId();
     }
 
     /** Returns the name, site and address by which an operator adds this machine. */
@@ -125,11 +125,11 @@ public final class Machine {
         return release;
     }
 
-    /** Like {@link #killProcess}, and also erases the disk proof and damages what the WAL has not synced. */
+    /** Like {@link #killProcess}, and also erases the sync watermark and damages what the WAL has not synced. */
     public Runnable cutPower() {
         Runnable release = killProcess();
         hardware.disk.losePower();
-        hardware.proof = new HeapDiskProof();
+        hardware.watermark = new HeapSyncWatermark();
         return release;
     }
 

@@ -99,13 +99,13 @@ public final class MachineData {
         return release;
     }
 
-    /** With {@code keepsProof}, the host does not reboot. */
-    public Runnable restoreBackup(Backup backup, boolean keepsProof) {
+    /** With {@code keepsWatermark}, the host does not reboot. */
+    public Runnable restoreBackup(Backup backup, boolean keepsWatermark) {
         // A copy from before an earlier loss would bring lost batches back, which the observers cannot follow.
         if (backup.memberId != getMemberId() || backup.lossCount != lossCount || getMemberId() == 0) {
             return wipeDisks();
         }
-        return tamperWithDisks(keepsProof, () -> {
+        return tamperWithDisks(keepsWatermark, () -> {
             backup.restoreDisk.run();
             backup.restoreStore.run();
         });
@@ -115,8 +115,8 @@ public final class MachineData {
         return tamperWithDisks(false, () -> machine.getHardware().disk.flipBit(random));
     }
 
-    public Runnable damageLastFrame(boolean keepsProof) {
-        return tamperWithDisks(keepsProof, machine.getHardware().disk::damageLastFrame);
+    public Runnable damageLastFrame(boolean keepsWatermark) {
+        return tamperWithDisks(keepsWatermark, machine.getHardware().disk::damageLastFrame);
     }
 
     /** For a script that gives an empty node a member id whose data it does not have. */
@@ -124,8 +124,8 @@ public final class MachineData {
         condition = Condition.MAY_REPORT_LOSS;
     }
 
-    private Runnable tamperWithDisks(boolean keepsProof, Runnable damage) {
-        Runnable release = keepsProof ? machine.killProcess() : machine.cutPower();
+    private Runnable tamperWithDisks(boolean keepsWatermark, Runnable damage) {
+        Runnable release = keepsWatermark ? machine.killProcess() : machine.cutPower();
         damage.run();
         condition = Condition.TAMPERED;
         cluster.getMembership().recordLoss(getMemberId(), machine.getSite());

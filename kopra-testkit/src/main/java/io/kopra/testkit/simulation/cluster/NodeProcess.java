@@ -73,7 +73,7 @@ final class NodeProcess implements Workers {
                     hardware.clock,
                     random.splitRandom(),
                     new SimulatedStorage(cluster, machine, this),
-                    hardware.proof,
+                    hardware.watermark,
                     new MachineNetwork(),
                     this,
                     reason -> {

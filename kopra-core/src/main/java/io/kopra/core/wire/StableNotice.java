@@ -1,6 +1,6 @@
 package io.kopra.core.wire;
 
-import io.kopra.core.proto.Mark;
+import io.kopra.core.proto.LogId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param held committed in its ballot, and durably accepted by {@code heldSites}, so their change lists omit it
  */
-public record Settled(
+public record StableNotice(
         String groupId,
         long stablePosition,
         int heldSites,
-        @Nullable Mark held) implements ReplicaMessage {
+        @Nullable LogId held) implements ReplicaMessage {
     @Override
     public Kind getKind() {
         return Kind.SETTLED;
@@ -29,11 +29,11 @@ public record Settled(
         }
     }
 
-    static Settled readFields(FieldReader input) {
-        return new Settled(
+    static StableNotice readFields(FieldReader input) {
+        return new StableNotice(
                 input.readString(),
                 input.readLong(),
                 input.readInt(),
-                input.readBoolean() ? input.readMessage(Mark.parser()) : null);
+                input.readBoolean() ? input.readMessage(LogId.parser()) : null);
     }
 }

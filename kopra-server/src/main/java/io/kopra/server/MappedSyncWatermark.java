@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import io.kopra.core.environment.DiskProof;
-import io.kopra.core.environment.HeapDiskProof;
+import io.kopra.core.environment.HeapSyncWatermark;
+import io.kopra.core.environment.SyncWatermark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -30,22 +30,22 @@ import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link DiskProof} in a mapped file on a memory file system, so that recording a sync needs no system call. The
+ * The {@link SyncWatermark} in a mapped file on a memory file system, so that recording a sync needs no system call. The
  * file's name is a hash of the boot id and the member, and a symbolic link beside it points to the data directory.
  */
-public final class MappedDiskProof implements DiskProof {
-    private static final Logger LOGGER = Logger.getLogger(MappedDiskProof.class.getName());
+public final class MappedSyncWatermark implements SyncWatermark {
+    private static final Logger LOGGER = Logger.getLogger(MappedSyncWatermark.class.getName());
     private static final Path MEMORY_FILE_SYSTEM = Path.of("/dev/shm");
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
     private static final Path MOUNT_NAMESPACE_LINK = Path.of("/proc/self/ns/mnt");
-    private static final String PROOF_SUFFIX = ".proof";
+    private static final String WATERMARK_SUFFIX = ".proof";
     private static final int RUN_ID_INDEX = 0;
     private static final int SEQUENCE_INDEX = 1;
     private static final int CONTAINER_ID_INDEX = 2;
     private static final int FIELD_COUNT = 3;
 
-    /** A directory that is absent may only have moved, so its proof is kept until it is one of too many. Each takes a page. */
+    /** A directory that is absent may only have moved, so its watermark is kept until it is one of too many. Each takes a page. */
     static final int MAX_ORPHAN_COUNT = 1_024;
 
     private interface LinkFilter {
@@ -63,29 +63,29 @@ public final class MappedDiskProof implements DiskProof {
     private @Nullable Path pendingLink;
 
     /** {@code containerName} tells apart the processes of a host to which one path names different directories. */
-    MappedDiskProof(Path dataDirectory, String containerName, int maxOrphanCount) {
+    MappedSyncWatermark(Path dataDirectory, String containerName, int maxOrphanCount) {
         this.maxOrphanCount = maxOrphanCount;
         this.dataDirectory = dataDirectory;
         this.containerName = containerName;
     }
 
-    /** Opens the proof of a locked data directory. If the host offers no such memory, it ends with this process. */
-    static DiskProof openProof(Path dataDirectory) {
+    /** Opens the watermark of a locked data directory. If the host offers no such memory, it ends with this process. */
+    static SyncWatermark openWatermark(Path dataDirectory) {
         try {
-            return new MappedDiskProof(
+            return new MappedSyncWatermark(
                     dataDirectory,
                     Files.readString(HOST_NAME_FILE) + Files.readSymbolicLink(MOUNT_NAMESPACE_LINK),
                     MAX_ORPHAN_COUNT);
         } catch (IOException e) {
             logFailure(e);
-            return new HeapDiskProof();
+            return new HeapSyncWatermark();
         }
     }
 
-    /** Deletes the proof of a stopped node, as a reboot of its host does. */
-    public static void deleteProof(Path dataDirectory) throws IOException {
+    /** Deletes the watermark of a stopped node, as a reboot of its host does. */
+    public static void deleteWatermark(Path dataDirectory) throws IOException {
         Path target = dataDirectory.toRealPath();
-        deleteProofs(link -> Files.readSymbolicLink(link).equals(target), 0);
+        deleteWatermarks(link -> Files.readSymbolicLink(link).equals(target), 0);
     }
 
     @Override
@@ -121,7 +121,7 @@ public final class MappedDiskProof implements DiskProof {
         }
     }
 
-    /** Two processes of one member thus never write one file, and one that never runs leaves the other's proof alone. */
+    /** Two processes of one member thus never write one file, and one that never runs leaves the other's watermark alone. */
     private void replaceFile(Path link) {
         try {
             long containerId = computeHash(containerName).asLong();
@@ -135,7 +135,7 @@ public final class MappedDiskProof implements DiskProof {
             Files.deleteIfExists(link);
             Files.move(newFile, resolveFile(link), StandardCopyOption.ATOMIC_MOVE);
             Files.createSymbolicLink(link, dataDirectory.toRealPath());
-            deleteProofs(
+            deleteWatermarks(
                     other -> Files.notExists(Files.readSymbolicLink(other))
                             && readFile(other).getAtIndex(ValueLayout.JAVA_LONG, CONTAINER_ID_INDEX) == containerId,
                     maxOrphanCount);
@@ -144,7 +144,7 @@ public final class MappedDiskProof implements DiskProof {
             try {
                 deleteFiles(link);
             } catch (IOException deletionFailure) {
-                throw new UncheckedIOException("Cannot delete the outdated disk proof " + link, deletionFailure);
+                throw new UncheckedIOException("Cannot delete the outdated sync watermark " + link, deletionFailure);
             }
         }
     }
@@ -178,11 +178,11 @@ public final class MappedDiskProof implements DiskProof {
     }
 
     private static Path resolveFile(Path link) {
-        return link.resolveSibling(link.getFileName() + PROOF_SUFFIX);
+        return link.resolveSibling(link.getFileName() + WATERMARK_SUFFIX);
     }
 
-    /** Deletes the proofs that match {@code filter}, except the {@code keptCount} whose nodes have started last. */
-    private static void deleteProofs(LinkFilter filter, int keptCount) throws IOException {
+    /** Deletes the watermarks that match {@code filter}, except the {@code keptCount} whose nodes have started last. */
+    private static void deleteWatermarks(LinkFilter filter, int keptCount) throws IOException {
         Map<Path, FileTime> startTimesByLink = new HashMap<>();
         try (DirectoryStream<Path> links = Files.newDirectoryStream(createDirectory(), Files::isSymbolicLink)) {
             for (Path link : links) {
@@ -215,7 +215,7 @@ public final class MappedDiskProof implements DiskProof {
     }
 
     private static void logFailure(IOException failure) {
-        LOGGER.warning("Cannot keep the disk proof in %s, so each restart waits for peers as a reboot does: %s"
+        LOGGER.warning("Cannot keep the sync watermark in %s, so each restart waits for peers as a reboot does: %s"
                 .formatted(MEMORY_FILE_SYSTEM, failure));
     }
 }

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * Scans a data directory's headers once, and removes the deleted data that release 0.2.0 may have kept: transaction results,
  * a group's dead letters from itself, and the rows of unfinished snapshots.
  */
-final class LeftoverCollector {
+final class LegacyErasureMigration {
     private static final int PAGE_HEADERS = 4096;
     private static final int PAGE_GROUPS = 128;
 
@@ -42,7 +42,7 @@ final class LeftoverCollector {
     private boolean isStarted;
     private int pendingGroupCount;
 
-    LeftoverCollector(
+    LegacyErasureMigration(
             NodeRuntime runtime,
             LocalVoter localVoter,
             ReplicaCache replicas,

@@ -18,7 +18,7 @@ import java.util.List;
  * tail has committed, and the group is then reserved for the rerun, which therefore commits. Sites take turns in order,
  * so the leader's own site cannot starve the others.
  */
-final class TurnQueue {
+final class CommitReservationQueue {
     /** Further stale transactions are refused at once, and back off in their clients. */
     private static final int MAX_WAITERS_PER_SITE = 2;
 
@@ -40,7 +40,7 @@ final class TurnQueue {
     private long nextTurnNanos;
     private boolean hasOtherWrites;
 
-    TurnQueue(NodeRuntime runtime, LocalVoter localVoter) {
+    CommitReservationQueue(NodeRuntime runtime, LocalVoter localVoter) {
         this.runtime = runtime;
         this.localVoter = localVoter;
     }
@@ -133,7 +133,8 @@ final class TurnQueue {
     private long computeTurnNanos(VoterSet voters, int site) {
         long roundTripNanos = voters.getRoundTripMicros(localVoter.getSite(), site) * 1000L;
         Intervals intervals = runtime.intervals();
-        return Math.min(TURN_ROUND_TRIPS * roundTripNanos + intervals.getTickNanos() / 2, intervals.getSettleNanos());
+        return Math.min(
+                TURN_ROUND_TRIPS * roundTripNanos + intervals.getTickNanos() / 2, intervals.getAcceptTimeoutNanos());
     }
 
     private void startTurn(Replica replica, VoterSet voters) {

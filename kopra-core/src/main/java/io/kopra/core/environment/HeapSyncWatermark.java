@@ -1,7 +1,7 @@
 package io.kopra.core.environment;
 
 /** A proof that lasts as long as this object. */
-public final class HeapDiskProof implements DiskProof {
+public final class HeapSyncWatermark implements SyncWatermark {
     private long runId;
     private long syncedSequence;
 

@@ -27,10 +27,10 @@ import io.kopra.core.transaction.RowSpace;
 import java.util.Objects;
 
 /**
- * A source's side of the fallback that {@link FallbackProposer} describes. Its first promise also ends its votes in the
+ * A source's side of the fallback that {@link ReconfigurationProposer} describes. Its first promise also ends its votes in the
  * system shard's epoch, so the logs of a majority of sources show every map that the system group can still commit.
  */
-final class FallbackAcceptor {
+final class ReconfigurationAcceptor {
     private static final ByteString STORED_MAP_KEY = RowSpace.USER.encodeKey(MapStore.MAP_KEY);
 
     private final NodeRuntime runtime;
@@ -41,7 +41,7 @@ final class FallbackAcceptor {
     private final MapStore store;
     private FallbackState state;
 
-    FallbackAcceptor(
+    ReconfigurationAcceptor(
             NodeRuntime runtime,
             Topology topology,
             BatchWriter batches,
@@ -121,7 +121,7 @@ final class FallbackAcceptor {
 
     private boolean isAcceptorIn(long epoch) {
         return epoch == getSystemShard().getEpoch()
-                && ShardRecords.streamFallbackAcceptorIds(getSystemShard())
+                && ShardRecords.streamReconfigurationAcceptorIds(getSystemShard())
                         .anyMatch(memberId -> memberId == topology.getMemberId());
     }
 

@@ -1,7 +1,7 @@
 package io.kopra.server.procedure;
 
 /** The methods that {@link InstrumentingClassLoader} makes the code of procedure jars call. */
-public final class Checkpoints {
+public final class CancellationChecks {
     private static final int MIN_CHECKED_ARRAY_LENGTH = 8 << 10;
 
     /** An array's header, and the reference to it. */
@@ -10,7 +10,7 @@ public final class Checkpoints {
     /** Exceeds any heap, and overflows no sum. */
     private static final double MAX_COUNTED_BYTES = 0x1p44;
 
-    private Checkpoints() {}
+    private CancellationChecks() {}
 
     /** Precedes each backward branch. */
     public static void checkIteration() {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A site whose voter's data is lost has no source. Its joining member votes for it once its copy is complete, but only
  * in its own attempts, so that no vote outlives a process whose disk may return to a state before that copy.
  */
-final class FallbackProposer {
+final class ReconfigurationProposer {
     /** The newest map wins. Of two with one version, that is the committed one, or else the one of the higher ballot. */
     private static final Comparator<FallbackReply> LOGGED_MAP_ORDER = Comparator.<FallbackReply>comparingLong(
                     reply -> reply.getLoggedMap().getVersion())
@@ -44,7 +44,7 @@ final class FallbackProposer {
     private final Topology topology;
     private final LocalVoter localVoter;
     private final MembershipSender sender;
-    private final FallbackAcceptor acceptor;
+    private final ReconfigurationAcceptor acceptor;
     private final ShardCopier copier;
     private final MapStore store;
     private final Map<Integer, FallbackReply> repliesByMemberId = new TreeMap<>();
@@ -55,12 +55,12 @@ final class FallbackProposer {
     private int highestRound;
     private long nextAttemptNanos = Long.MAX_VALUE;
 
-    FallbackProposer(
+    ReconfigurationProposer(
             NodeRuntime runtime,
             Topology topology,
             LocalVoter localVoter,
             MembershipSender sender,
-            FallbackAcceptor acceptor,
+            ReconfigurationAcceptor acceptor,
             ShardCopier copier,
             MapStore store) {
         this.runtime = runtime;

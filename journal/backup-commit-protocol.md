@@ -41,7 +41,7 @@ Only the chosen one was built.
 - `create` lists all packs twice, holds about 80 bytes for each, and reads the base's indexes and its own. That undoes part of
   [moving the indexes to the nodes](backup-repository.md); 40 million groups were not measured.
 - The packs of an attempt that lost stay until its backup is deleted.
-- The delete's two writes [kept it from freeing a full repository](delete_cannot_free_full_repository.md). That fix also ignores a duplicate PUT
+- The delete's two writes [kept it from freeing a full repository](bugs/delete_cannot_free_full_repository.md). That fix also ignores a duplicate PUT
   of a manifest that arrives after its backup's whole delete, which at first listed the backup again.
 
 ## Tests

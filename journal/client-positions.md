@@ -59,8 +59,8 @@ A new cluster into which nothing is restored starts at position 1, and so do the
 
 ## Later changes
 
-Reuse after [a new cluster](k4_new_cluster_reuses_positions.md), [a rollback of a majority](k4_all_disks_rolled_back_reuses_positions.md) and
-[a forced start](k4_force_start_reuses_positions.md) was then shown on real processes. Every cluster now starts at its creation time, and the sum above has a
-further term, `Shard.position_offset`. Nodes also [order a jump](k5_position_decreases_during_jump.md) with their leases.
+Reuse after [a new cluster](bugs/k4_new_cluster_reuses_positions.md), [a rollback of a majority](bugs/k4_all_disks_rolled_back_reuses_positions.md) and
+[a forced start](bugs/k4_force_start_reuses_positions.md) was then shown on real processes. Every cluster now starts at its creation time, and the sum above has a
+further term, `Shard.position_offset`. Nodes also [order a jump](bugs/k5_position_decreases_during_jump.md) with their leases.
 
-The chosen option gave one entry two positions, which [broke their order](jump_read_precedes_tail_commit.md). The map now only announces a jump, and each group applies it with an entry.
+The chosen option gave one entry two positions, which [broke their order](bugs/jump_read_precedes_tail_commit.md). The map now only announces a jump, and each group applies it with an entry.

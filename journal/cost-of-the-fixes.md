@@ -21,7 +21,7 @@ The same commands and method, with dad2ba9, on another such machine. Every run v
 | `mail` | 8,921; 10,369; 10,015 | 9,935; 10,588; 10,073 | Within the spread |
 | `mail-write` | 3,489; 3,722; 3,536 | 3,470; 3,427; 3,333 | 3% lower |
 
-So the 6% above did not repeat. These runs have no position jump, and do not show what [its entries](jump_read_precedes_tail_commit.md#cost) cost.
+So the 6% above did not repeat. These runs have no position jump, and do not show what [its entries](bugs/jump_read_precedes_tail_commit.md#cost) cost.
 
 ## 0.5.0
 

@@ -17,7 +17,7 @@ A source that has promised proposes too, so a failed proposer leaves no shard st
 [resync](start-up.md) fetches it. That clause and the choice among logged maps were checked by reasoning and random seeds only.
 A later test rolls a source back between its accept and the map's publication, while the other voter tries to commit a different map (`MapLossScenarioTest.voteForAFallbackMapSurvivesARollbackBeforeItsPublication`).
 The map does not fork. If the vote has arrived, the source cannot start without the proposer's answer, which brings the map. If it is delayed, the source fetches the proposer's state; that case fails once fetching and the cancellation of the attempt are switched off.
-A site that has lost its disk has no source, and [its rebuilt member votes instead](k10_committed_map_lost_with_one_disk.md).
+A site that has lost its disk has no source, and [its rebuilt member votes instead](bugs/k10_committed_map_lost_with_one_disk.md).
 
 It replaces the snapshot read with which a voter looked for a lost activation. The simulator has no operator any more, and has a fault that fails voters while
 the system shard moves. The same script on real processes now ends fully replicated after one fallback, and `bench mail` verifies.

@@ -47,7 +47,7 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 | `ReplicaTable`, the eviction queue, the dirty list | G replicas and the pinned ones; G / 128 when idle |
 | `HeaderCache`; `RecentRecords` | 4 G headers off the heap; 4 G bytes |
 | `ReplicaCache`: actions that wait for a load | 100,000. Messages and calls of 16 KiB or more: B and one item |
-| Own tails | B for elections, B less the other leaders' tails and at least B / 4 for large writes, 2 B for small writes, with 160 bytes for each mutation. One item more for each permit, or [what its units covered at the start](partial_permits_bypass_tail_budget.md) |
+| Own tails | B for elections, B less the other leaders' tails and at least B / 4 for large writes, 2 B for small writes, with 160 bytes for each mutation. One item more for each permit, or [what its units covered at the start](bugs/partial_permits_bypass_tail_budget.md) |
 | Other leaders' tails | 1.5 B, one item, and one more each second, for accepts of 16 KiB or more; what those leaders propose in smaller ones. Above B, idle ones of 16 KiB or more are evicted after their 1 s check |
 | `TailLoader` | B being read, or one item. Loads wait above B of other leaders' tails, except one each second |
 | `Recovery` | B / 1,280 committed entries and one batch; the tails in the WAL; the stored tails that a record commits in part; a replica for each group in the WAL |
@@ -84,8 +84,8 @@ the backup tasks. The bounds are from reading the code, and the sizes of objects
 
 ## What the list showed
 
-[procedure_writes_exhaust_heap](procedure_writes_exhaust_heap.md) and [decoded_overlays_exceed_budgets](decoded_overlays_exceed_budgets.md) had no bound that followed the heap, and are fixed.
-So is the copy of a frame [for each peer](peer_frames_copied_for_each_peer.md). These remain. Only the first has ended a node in a run: [budgets_exceed_small_heap](budgets_exceed_small_heap.md).
+[procedure_writes_exhaust_heap](bugs/procedure_writes_exhaust_heap.md) and [decoded_overlays_exceed_budgets](bugs/decoded_overlays_exceed_budgets.md) had no bound that followed the heap, and are fixed.
+So is the copy of a frame [for each peer](bugs/peer_frames_copied_for_each_peer.md). These remain. Only the first has ended a node in a run: [budgets_exceed_small_heap](bugs/budgets_exceed_small_heap.md).
 
 | Gap | What limits it |
 |---|---|
@@ -99,15 +99,15 @@ So is the copy of a frame [for each peer](peer_frames_copied_for_each_peer.md). 
 
 | Lead | Result |
 |---|---|
-| Stored tails at a restart; a size before its checksum | [slow_link_uncommitted_tails_heap](slow_link_uncommitted_tails_heap.md) |
-| Timed-out calls in `WriteQueue`; `Sender.startQuery` | [large_messages_exhaust_heap](large_messages_exhaust_heap.md) |
+| Stored tails at a restart; a size before its checksum | [slow_link_uncommitted_tails_heap](bugs/slow_link_uncommitted_tails_heap.md) |
+| Timed-out calls in `WriteQueue`; `Sender.startQuery` | [large_messages_exhaust_heap](bugs/large_messages_exhaust_heap.md) |
 | The queue of bulk writes keeps timed-out waiters | No longer: `LargeWrites.removeExpiredWaiters` covers it at each tick |
-| A child process's writes | [procedure_writes_exhaust_heap](procedure_writes_exhaust_heap.md) |
-| References to `System::exit` | [exit_reference_ends_node](exit_reference_ends_node.md) |
-| The budget for retries; a forward's large response | [large_message_serializes_retries](large_message_serializes_retries.md), [large_forwarded_read_never_completes](large_forwarded_read_never_completes.md) |
-| No repair while the stream follows a busy group | [catch_up_slower_than_one_groups_writes](catch_up_slower_than_one_groups_writes.md) |
-| Decoding for watches on the event loop | [lagging_watches_thrash_decoded_cache](lagging_watches_thrash_decoded_cache.md) |
-| A site's first returning node makes the others absent | [returning_site_evacuates_slower_nodes](returning_site_evacuates_slower_nodes.md) |
+| A child process's writes | [procedure_writes_exhaust_heap](bugs/procedure_writes_exhaust_heap.md) |
+| References to `System::exit` | [exit_reference_ends_node](bugs/exit_reference_ends_node.md) |
+| The budget for retries; a forward's large response | [large_message_serializes_retries](bugs/large_message_serializes_retries.md), [large_forwarded_read_never_completes](bugs/large_forwarded_read_never_completes.md) |
+| No repair while the stream follows a busy group | [catch_up_slower_than_one_groups_writes](bugs/catch_up_slower_than_one_groups_writes.md) |
+| Decoding for watches on the event loop | [lagging_watches_thrash_decoded_cache](bugs/lagging_watches_thrash_decoded_cache.md) |
+| A site's first returning node makes the others absent | [returning_site_evacuates_slower_nodes](bugs/returning_site_evacuates_slower_nodes.md) |
 | Shard maps slow a rebuild over a slow link | Not changed. A rebuild of 60 MB in 4,096 shards over 2 MB/s took 93 s, three times the link's time for the rows. The maps' bytes were not measured |
 | Of five sites, c misses an entry with a message, and then a and b fail | Not reproduced in the simulator, with 14 delays of the failure from 0.1 to 3 s, nor with c cut off and a small or a large entry. `DeliveryScenarioTest` keeps three of the delays |
 

@@ -181,7 +181,7 @@ the same machine gave 5,105 and 9,496 within ten minutes, so a run can offer far
 One cluster of three sites, with one node confined to one core, 800 connections and no `mail`. An earlier ramp gave a capacity of 16,700 a second. Three overloads of 15 s at 42,000 were served at 80%, 129% and 92% of that.
 The only error was `OVERLOADED`, and the node had at most 79 MiB live after a full collection. At 8,400 a second, the first second after each overload was served in full, but the lowest later seconds had 82%, 92% and 72%, up to 9 s later.
 One second before the first overload had 92% too. So recovery within 2 s is still not shown, and nothing was changed.
-Such dips were later traced to [single slow polls](slow_poll_refuses_unary_calls.md), which need no overload.
+Such dips were later traced to [single slow polls](bugs/slow_poll_refuses_unary_calls.md), which need no overload.
 
 ## Twice the capacity on five machines
 

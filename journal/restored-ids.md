@@ -37,7 +37,7 @@ A lookup takes the first of: a record from after the last restore; a record of t
   had undone before the backup was made. So backups now hold generated ids too. After a format 1 backup, which has none, the answer is
   `TRANSACTION_ID_TOO_OLD`, an unknown outcome.
 - In a new cluster a record exists only in the restored space, which the next restore deletes. A named write with messages could then run
-  again. Staging therefore also leaves a [marker](named_id_sends_message_twice_after_restores.md) for such an id.
+  again. Staging therefore also leaves a [marker](bugs/named_id_sends_message_twice_after_restores.md) for such an id.
 
 `RestoredTransactionsTest` restores backups of two groups into either, in random order and with abandoned runs, and checks after each
 resend that it is committed exactly if the rows contain it once.

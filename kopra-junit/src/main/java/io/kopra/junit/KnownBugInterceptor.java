@@ -30,7 +30,7 @@ final class KnownBugInterceptor implements InvocationInterceptor {
             }
             throw new TestAbortedException("Known bug " + bugName, failure);
         }
-        throw new AssertionError(
-                "The test of known bug %s passed; remove @KnownBug and the README's line".formatted(bugName));
+        throw new AssertionError("The test of known bug %s passed; remove @KnownBug and its row in docs/known-issues.md"
+                .formatted(bugName));
     }
 }

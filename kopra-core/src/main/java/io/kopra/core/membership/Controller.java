@@ -187,7 +187,7 @@ final class Controller {
 
     /**
      * Adds the margin to the time, and not to a version that has it already, so that branches have the order of their times
-     * (journal/lost_forced_map_outranks_after_margin.md). Only a clock that is far behind {@code previous} gives no such order.
+     * (journal/bugs/lost_forced_map_outranks_after_margin.md). Only a clock that is far behind {@code previous} gives no such order.
      */
     static long computeForcedVersion(ShardMap previous, long wallMillis) {
         long unusedVersion = ProvisionalMaps.computeUnusedVersion(previous, wallMillis);

@@ -163,7 +163,7 @@ final class MapEditor {
 
     /**
      * Starts an epoch whose positions pass those of every lost history of the shard, also if this map was rolled back: the
-     * offset advances with the time in microseconds, and no group commits that fast (journal/rollback_jumps_positions_backwards.md).
+     * offset advances with the time in microseconds, and no group commits that fast (journal/bugs/rollback_jumps_positions_backwards.md).
      * They also pass {@code undoneOffset}, which is from another branch of the map, or 0.
      */
     void raiseShardOffset(int index, long wallMillis, long undoneOffset) {

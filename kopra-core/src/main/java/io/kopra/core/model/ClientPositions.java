@@ -10,7 +10,7 @@ import io.kopra.core.proto.GroupStateOrBuilder;
  * The positions that clients see (journal/client-positions.md). A log position is an index in a group's log, and occurs
  * again if the log is lost. A client position is that index plus an offset, which grows when a shard may have lost
  * commits or receives the backup of another cluster. A group applies such a jump with a log entry, so each entry has one
- * client position, and those have the order of the log (journal/jump_read_precedes_tail_commit.md).
+ * client position, and those have the order of the log (journal/bugs/jump_read_precedes_tail_commit.md).
  */
 public final class ClientPositions {
     /** A jump preserves the digits of a position below this value, which are those of its log position. */

@@ -5,7 +5,7 @@ import io.kopra.api.proto.ShardMap;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Orders the shard maps of two branches (journal/restored_system_shard_forks_map.md). If the system shard may have been
+ * Orders the shard maps of two branches (journal/bugs/restored_system_shard_forks_map.md). If the system shard may have been
  * rolled back, a member that is down may have a later map. The maps committed meanwhile are provisional: they contain only
  * jumps and epochs, which their members request again, so any later confirmed map may replace them.
  */

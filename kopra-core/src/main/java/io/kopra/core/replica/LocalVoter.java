@@ -46,7 +46,7 @@ public record LocalVoter(Topology topology, ShardTerms terms, int incarnation) {
 
     /**
      * Returns whether the replica has reached its position only after a jump that it lacks. A lost commit may then have had
-     * that position with other rows (journal/recover_reuses_position_for_snapshot_reads.md).
+     * that position with other rows (journal/bugs/recover_reuses_position_for_snapshot_reads.md).
      */
     public boolean mayHaveLostPosition(Replica replica) {
         return replica.requiredJumpOffset != 0 && lacksJump(replica);

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 /**
  * The ids by which this process matches responses to its requests. They are positive, and count up from a random value,
  * so that a late response matches no request of another process. Nothing on the disk could ensure that, because a
- * rollback repeats it (journal/forward_id_reused_after_rollback.md).
+ * rollback repeats it (journal/bugs/forward_id_reused_after_rollback.md).
  */
 public final class RequestIds {
     /** More ids than a process allocates while one message is in flight. */

@@ -1,6 +1,6 @@
 # procedure_writes_exhaust_heap
 
-**Found by** an independent model testing procedures, and at the same time by the model that listed [the bounds of a node's memory](memory-bounds.md).
+**Found by** an independent model testing procedures, and at the same time by the model that listed [the bounds of a node's memory](../memory-bounds.md).
 
 **Symptom.** 64 calls of a few bytes, each to a procedure that puts 16 values of 1 MB, ended the leader with `OutOfMemoryError` within seconds, at `--node-memory 768`.
 One message for 150 receivers with such a handler ended a majority, again after each restart. No fault is needed.

@@ -1,6 +1,6 @@
 # slow_poll_refuses_unary_calls
 
-**Found by** the [measurements of unary overloads](overload.md#unary-calls-measured-against-the-target). **Open.**
+**Found by** the [measurements of unary overloads](../overload.md#unary-calls-measured-against-the-target). **Open.**
 
 **Symptom.** At about half of a node's capacity, some unary gRPC calls get `OVERLOADED` in single seconds. This was first seen up to 9 s after an overload, and taken for a slow
 recovery, but it needs no overload. A refused call has no effect, and can be retried.
@@ -20,7 +20,7 @@ new clusters each. An overload was 28,000 calls a second, for 10 s in the first 
 | Goodput in the overloads, a second | 8,400 to 12,100; mean 10,300 | 5,200 to 9,900; mean 8,200 |
 | Clusters in which grants were missing | 0 | 2 |
 
-**It was not kept, because it seems to make the overload worse.** In one cluster the node [shed its shards](slow-machines.md), and goodput halved. In another, 164 commits got `OUTCOME_UNKNOWN` from a change of leader,
+**It was not kept, because it seems to make the overload worse.** In one cluster the node [shed its shards](../slow-machines.md), and goodput halved. In another, 164 commits got `OUTCOME_UNKNOWN` from a change of leader,
 and the 17,562 refusals followed; `sheddings_total` was not read there. Longer polls probably delay the event loop enough for the node to count as slow. That is not verified, and the sample is small: one warm cluster
 that switched between the two rules had the same goodput with both in seven overloads each, and no error but `OVERLOADED`. There, a bucket of half the size and rate ran empty after two of seven overloads.
 

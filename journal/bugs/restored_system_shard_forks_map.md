@@ -17,7 +17,7 @@ The branch that grew longer replaced the other. If that was the restored one, a 
 | A node with a later confirmed map does not adopt a provisional one. It keeps its own, under a version above both and with new epochs, and that spreads like any map (`ProvisionalMaps.selectMap`) | The intact nodes rely on the lost branch |
 | The controller confirms the map once no shard has a silent majority | A move or a restore needs a majority of the shard to have its map. So a map that only the silent members have has moved no data |
 
-`force-start` and `recover` confirm the map, and their versions also come from the time, [plus a margin](lost_forced_map_replaces_confirmed_map.md). A [fallback](map-fallback.md) confirms it too, because it changes a voter.
+`force-start` and `recover` confirm the map, and their versions also come from the time, [plus a margin](lost_forced_map_replaces_confirmed_map.md). A [fallback](../map-fallback.md) confirms it too, because it changes a voter.
 
 All of this was settled by reasoning, and only the last design was built.
 

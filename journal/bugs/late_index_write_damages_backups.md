@@ -11,7 +11,7 @@ Both attempts wrote one name, guarded by a check and a separate write.
 
 ## Fix
 
-Each attempt has its own name, and the manifest lists the chosen ones; see [the commit protocol](backup-commit-protocol.md). The totals come
+Each attempt has its own name, and the manifest lists the chosen ones; see [the commit protocol](../backup-commit-protocol.md). The totals come
 from the same indexes.
 
 ## Rejected options and wrong guesses

@@ -1,6 +1,6 @@
 # decoded_overlays_exceed_budgets
 
-**Found by** the model that fixed the other heap bugs, while it listed [the bounds of a node's memory](memory-bounds.md).
+**Found by** the model that fixed the other heap bugs, while it listed [the bounds of a node's memory](../memory-bounds.md).
 
 **Symptom.** An import of small rows over a link of 1 MB/s, beside small conditional writes to the same groups, left 254 MiB live in the leader's heap of 345 MiB, and its requests timed out.
 The import alone left 134 MiB. No node exited in two runs of a minute.

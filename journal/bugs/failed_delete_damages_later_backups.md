@@ -11,7 +11,7 @@ The only sign of a deletion, the absence of `started/ID`, came last.
 
 ## Fix
 
-The tombstone comes first; see [the commit protocol](backup-commit-protocol.md). Tasks and the finish fail on it, and no backup uses a
+The tombstone comes first; see [the commit protocol](../backup-commit-protocol.md). Tasks and the finish fail on it, and no backup uses a
 deleted one as its base. Any later delete completes the removal.
 
 ## Other places

@@ -11,7 +11,7 @@ Each write created any missing directory, including the root, and nothing was ch
 
 ## Fix
 
-`create` confirms every index and pack as the command sees them; see [the commit protocol](backup-commit-protocol.md). A `DirectoryStore`
+`create` confirms every index and pack as the command sees them; see [the commit protocol](../backup-commit-protocol.md). A `DirectoryStore`
 also remembers the first subdirectory in which it saw an object. While that is absent, a write fails, and so does a read, listing or delete
 that finds nothing. So no rows reach the local disk, and a delete never takes an unmounted volume for a repository without indexes.
 

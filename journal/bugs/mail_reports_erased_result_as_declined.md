@@ -5,7 +5,7 @@
 **Symptom.** A booking is accepted, its response is lost, and its group is deleted before the client resends it. `runAction` reported the booking as declined,
 and `bookConditionally` threw `IndexOutOfBoundsException`.
 
-**Cause.** A [deletion](group-deletion.md) erases the stored results, and the resend's response did not say so. Empty bytes are a valid protobuf message.
+**Cause.** A [deletion](../group-deletion.md) erases the stored results, and the resend's response did not say so. Empty bytes are a valid protobuf message.
 
 | Parser of a result | Did | Now |
 |---|---|---|

@@ -12,7 +12,7 @@ finished.
 
 ## Fix
 
-See [the commit protocol](backup-commit-protocol.md). The refusal now considers the latest backup of each cluster, and safety no longer
+See [the commit protocol](../backup-commit-protocol.md). The refusal now considers the latest backup of each cluster, and safety no longer
 depends on it.
 
 ## Other places

@@ -11,5 +11,5 @@
 
 Most of the time passed before the processes answered. The resync took 1 to 3 s, and the position jump about a second at most.
 
-**No cause was found, and nothing was changed.** If "running" meant the processes, the report fits the [known resync time](start-up.md#why-a-power-loss-of-all-sites-took-so-long).
+**No cause was found, and nothing was changed.** If "running" meant the processes, the report fits the [known resync time](../start-up.md#why-a-power-loss-of-all-sites-took-so-long).
 Not tried: staggered restarts, heavy load, and a reboot during a change of members. In a new case, record each node's `waiting_reason`, which tells the resync from the jump.

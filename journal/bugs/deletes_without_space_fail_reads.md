@@ -5,7 +5,7 @@ Found by an independent model testing position jumps on full file systems. Relea
 ## How it showed
 
 Another program took all free space on every node. After about 2 MB of deletes in one group, the current reads of all groups gave `NO_MAJORITY`.
-[Storage](../docs/storage.md) promises that writes wait and reads work.
+[Storage](../../docs/storage.md) promises that writes wait and reads work.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # `bench mail` could not explain its 121 violations (K1)
 
-**Found by** the run with 40 million groups ([scale.md](scale.md)). It named 20 violations, each a delivery that arrived minutes later, and discarded the other 101.
+**Found by** the run with 40 million groups ([scale.md](../scale.md)). It named 20 violations, each a delivery that arrived minutes later, and discarded the other 101.
 
 **Cause.** The verifier waited a fixed 30 s for queued messages, and kept five examples of each kind. An independent model later saw deliveries up to 64 s late after the loss of a node, all applied once.
 

@@ -5,7 +5,7 @@ Open. Found by an independent model testing position jumps on full file systems.
 ## How it showed
 
 Some time after a position jump, another program took all free space on every node. No client wrote. After current reads of about 240 idle groups, the current reads
-of all groups failed. [Storage](../docs/storage.md) promises that reads work.
+of all groups failed. [Storage](../../docs/storage.md) promises that reads work.
 
 ## Cause
 

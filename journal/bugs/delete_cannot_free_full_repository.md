@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by an independent model testing the new [commit protocol](backup-commit-protocol.md). In a bucket over its quota, or on a full volume,
+Found by an independent model testing the new [commit protocol](../backup-commit-protocol.md). In a bucket over its quota, or on a full volume,
 `backup delete` failed and freed nothing. Release 0.2.0 did not have this bug.
 
 ## Cause

@@ -1,6 +1,6 @@
 # k27_two_fast_clocks_raise_id_floor
 
-**Found by** the model that designed the [transaction ids](transaction-ids.md), by reasoning.
+**Found by** the model that designed the [transaction ids](../transaction-ids.md), by reasoning.
 
 **Tried** on a real node, with libfaketime. The node's clock and the ids' times were a year ahead for 30 minutes, with 300 writes, and then correct. An id with the
 correct time was then refused as too old, so the floor had moved. `kopra put` dated its id as the refusal told it, and committed, and so did 2,000 more writes with later ids.

@@ -2,7 +2,7 @@
 
 Narrowed, and still open: no run with the smallest heap has ended a node since the changes below, but nothing bounds the sum.
 
-**Found by** the model that listed [the bounds of a node's memory](memory-bounds.md).
+**Found by** the model that listed [the bounds of a node's memory](../memory-bounds.md).
 
 **Symptom.** At `--node-memory 768`, a heap of 345 MiB, a node can exit with `OutOfMemoryError` while every site leads a stream of writes of about 15 MB. It happened in one of two runs with five sites
 and slow links, and in one of three runs of the message in [procedure_writes_exhaust_heap](procedure_writes_exhaust_heap.md), after that fix. With 0.4.0 it happened in one of two runs with five sites.

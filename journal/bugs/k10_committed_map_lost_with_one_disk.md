@@ -1,11 +1,11 @@
 # A committed shard map could be lost with one further disk
 
-**Found by** the simulator: seeds 21100196 and 22018576 ([audit.md](audit.md)).
+**Found by** the simulator: seeds 21100196 and 22018576 ([audit.md](../audit.md)).
 
 **How it showed.** Five sites. e has lost its disk, and d has been rebuilt. a commits the map that makes d a voter, and loses its disk before any frame has carried that map or the commit. b and c hold the entry as a tail, and are two of five voters, so they
 cannot decide it. The cluster served nothing until `node recover`, although three sites had all the data.
 
-**Cause.** Only sources voted in the [fallback](map-fallback.md), and a site that has lost its disk has none. So d's complete copy counted only through the map that was lost.
+**Cause.** Only sources voted in the [fallback](../map-fallback.md), and a site that has lost its disk has none. So d's complete copy counted only through the map that was lost.
 
 ## A rebuilt member votes in its own fallback
 

@@ -7,7 +7,7 @@ An independent model testing clients deleted large rows in many groups at once w
 ## Cause
 
 A write during a backup saves the rows that it replaces in its entry. Admission counted the request's bytes, and a job's limit counted what its procedure read and wrote. `BackupCuts` read the before-images past both,
-so any number of jobs could each hold megabytes. [The list of bounds](memory-bounds.md) had wrongly taken the limit for one entry as a bound for the node.
+so any number of jobs could each hold megabytes. [The list of bounds](../memory-bounds.md) had wrongly taken the limit for one entry as a bound for the node.
 
 ## Fix
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The design](two-clocks.md) named it as a limit. An independent model testing the known bugs showed it with default settings: a node and a Java client
+[The design](../two-clocks.md) named it as a limit. An independent model testing the known bugs showed it with default settings: a node and a Java client
 were paused together, with a library that removes the pause from their clocks, as a hypervisor can. Up to 57 current reads were stale.
 
 ## Cause

@@ -13,7 +13,7 @@ and exit with 0.
 
 The listing uses the attributes of the walk, and only `NoSuchFileException` means absent. The delete keeps the packs of every index without
 a tombstone, whatever `started/` holds, and also asks for each index that a finished manifest names. See [the commit
-protocol](backup-commit-protocol.md).
+protocol](../backup-commit-protocol.md).
 
 ## Rejected options and wrong guesses
 

@@ -1,6 +1,6 @@
 # peer_frames_copied_for_each_peer
 
-**Found by** the model that fixed the other heap bugs, in a run that fills as many [budgets](memory-bounds.md) at once as it can.
+**Found by** the model that fixed the other heap bugs, in a run that fills as many [budgets](../memory-bounds.md) at once as it can.
 
 **Symptom.** Five sites with `--node-memory 768` and links of 10 MB/s. Each site led writes of 16 MB, two also small ones, and one served large scans. In one of two runs a node exited with `OutOfMemoryError`.
 Each node had 237 to 315 MiB live, of 345.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[A review](code-review.md) named it. An independent model testing the known bugs read one group at two sites in turn during a restore from another cluster, and got position
+[A review](../code-review.md) named it. An independent model testing the known bugs read one group at two sites in turn during a restore from another cluster, and got position
 1799418380642003 and then 3.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[The design](client-positions.md#not-covered) named it as a limit. An independent model testing the known bugs held position 3 of one cluster, created another, and committed
+[The design](../client-positions.md#not-covered) named it as a limit. An independent model testing the known bugs held position 3 of one cluster, created another, and committed
 three times there. A write with `base_position=3` then committed over rows that it had never read, and a watch skipped three changes.
 
 ## Cause

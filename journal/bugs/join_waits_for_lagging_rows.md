@@ -8,7 +8,7 @@ Simulator seed 8021536 failed its check of membership convergence: a2 replaced a
 
 ## Cause
 
-The first guess was the [map fallback](map-fallback.md). It never started, because it needs a finished copy.
+The first guess was the [map fallback](../map-fallback.md). It never started, because it needs a finished copy.
 
 A joining member took rows only from a source at or above its own commit position. It can have committed entries and no rows in two ways:
 

@@ -23,7 +23,7 @@ Rejected:
 - Charging the decoded size to both budgets. One message would take a whole budget, and each hop would still decode it.
 - Assuming the worst expansion instead of counting. Every message above 10 KB would then wait for a permit.
 
-With a heap of 345 MiB, the original 600 deliveries took 53 s, and three times as many took 167 s. No node exited. [memory-bounds](memory-bounds.md) has the peak heap of later runs.
+With a heap of 345 MiB, the original 600 deliveries took 53 s, and three times as many took 167 s. No node exited. [memory-bounds](../memory-bounds.md) has the peak heap of later runs.
 
 ## Other places
 

@@ -1,6 +1,6 @@
 # A node that returned to an earlier state with a valid disk proof lost a commit
 
-**Found by** the review in [start-up.md](start-up.md), as a limit. An independent model testing known bugs showed it on real processes, and found a second way to it that needs no snapshot.
+**Found by** the review in [start-up.md](../start-up.md), as a limit. An independent model testing known bugs showed it on real processes, and found a second way to it that needs no snapshot.
 
 **How it showed.** With b down, a and c commit. c returns to an earlier state, a is cut off, and b and c serve without the commit and reuse its position.
 

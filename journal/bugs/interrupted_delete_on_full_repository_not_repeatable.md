@@ -12,7 +12,7 @@ A full repository refuses the tombstone. The delete removes the manifests and th
 ## Fix
 
 `create` writes the marker `ids/ID` before the backup's first pack, and a delete removes it last. The marker only tells a repeat from an unknown id. Nothing else reads it, so the
-[commit protocol](backup-commit-protocol.md) needs no new argument. A delete that completes also removes the markers of the other absent backups, whose packs it has freed.
+[commit protocol](../backup-commit-protocol.md) needs no new argument. A delete that completes also removes the markers of the other absent backups, whose packs it has freed.
 
 Backups of earlier releases have no marker. The next `create` writes theirs too. Until then, the delete of a finished one removes `started/ID` and the indexes, and keeps `finished/ID`
 to the end. Such a manifest was already ignored. A damaged one stays too, and [is ignored once its indexes are gone](two_damaged_manifests_block_full_repository.md): nothing can restore or reuse that backup. It was first thought that it had to go before its packs.

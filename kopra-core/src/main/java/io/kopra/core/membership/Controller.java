@@ -9,6 +9,7 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.membership.copy.MembershipSender;
+import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
@@ -163,7 +164,8 @@ final class Controller {
 
     /** A recovery needs all surviving members, so no later map exists then. Any other change could be replaced by one. */
     private ShardMap applyChange(ShardMap shardMap, MembershipChange change) {
-        ShardMap changed = OperatorChanges.applyChange(shardMap, change, topology.getMemberId(), getWallMillis());
+        ShardMap changed = OperatorChanges.applyChange(
+                shardMap, change, topology.getMemberId(), getWallMillis(), Runs.drawToken(runtime));
         if (changed.getVersion() == shardMap.getVersion()) {
             return shardMap;
         }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 /** The members that have asked for the positions of their shards to jump. One map answers all of them. */
 final class JumpRequests {
     /** A member repeats its request, so an expired one has been answered or is from a stopped process. */
-    private record Request(long token, long undoneOffset, long expiryNanos) {}
+    private record Request(long token, long undoneOffset, boolean isForced, long expiryNanos) {}
 
     private final NodeRuntime runtime;
     private final Map<Integer, Request> requestsByMemberId = new HashMap<>();
@@ -28,6 +28,7 @@ final class JumpRequests {
                 new Request(
                         request.getToken(),
                         request.getUndoneOffset(),
+                        request.getIsForced(),
                         runtime.getNowNanos() + runtime.intervals().leaseNanos()));
     }
 
@@ -46,7 +47,10 @@ final class JumpRequests {
                 IntStream.range(0, shardMap.getShardsCount())
                         .filter(index -> ShardRecords.isStoredBy(
                                 shardMap.getShards(index), member.getSite(), member.getMemberId()))
-                        .forEach(index -> undoneOffsetsByShard.merge(index, request.undoneOffset(), Math::max));
+                        .forEach(index -> {
+                            undoneOffsetsByShard.merge(index, request.undoneOffset(), Math::max);
+                            editor.startGeneration(index, request.token(), request.isForced());
+                        });
             }
         }
         long wallMillis = runtime.environment().clock().getWallMillis();

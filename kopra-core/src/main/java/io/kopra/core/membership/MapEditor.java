@@ -149,6 +149,12 @@ final class MapEditor {
         shards.set(index, addJump(shard, jump).setIsRecovering(true).build());
     }
 
+    /** Gives the shard the random {@code token} as its generation, and as its reset token too if {@code isReset}. */
+    void startGeneration(int index, long token, boolean isReset) {
+        Shard.Builder shard = shards.get(index).toBuilder().setEpoch(version).setGeneration(token);
+        shards.set(index, (isReset ? shard.setResetToken(token) : shard).build());
+    }
+
     void setRecoveryMemberId(int memberId) {
         recoveryMemberId = memberId;
     }

@@ -33,9 +33,11 @@ final class OperatorChanges {
      * Returns the map after {@code change}, which is {@code shardMap} itself if that already reflects it.
      *
      * @param executorId the member that makes the change
+     * @param token a random value for the generation and the reset token of each shard that loses commits
      * @throws KopraException with {@code INVALID_REQUEST} and the reason, if the change is refused
      */
-    static ShardMap applyChange(ShardMap shardMap, MembershipChange change, int executorId, long wallMillis) {
+    static ShardMap applyChange(
+            ShardMap shardMap, MembershipChange change, int executorId, long wallMillis, long token) {
         boolean isForced = shardMap.getRecoveryMemberId() != executorId
                 && ShardMaps.requiresForcedReconfiguration(shardMap, change);
         OperatorChanges changes =
@@ -46,7 +48,8 @@ final class OperatorChanges {
             case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
             case REPLACE -> changes.replaceNode(change.getReplace());
             case DECLARE_LOST ->
-                changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, wallMillis);
+                changes.declareLost(
+                        Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, wallMillis, token);
             case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
             case FORCE_START -> {}
             case BACKUP -> {
@@ -122,12 +125,13 @@ final class OperatorChanges {
                 .clearShardCount());
     }
 
-    private void declareLost(Set<Integer> lostIds, int executorId, long wallMillis) {
+    private void declareLost(Set<Integer> lostIds, int executorId, long wallMillis, long token) {
         if (lostIds.contains(executorId)) {
             throw createRefusal("Member %d is running, so it is not lost", executorId);
         }
         ShardRecords.listShardsLosingMajority(shardMap, lostIds).forEach(index -> {
             editor.startRecovery(index, wallMillis);
+            editor.startGeneration(index, token, true);
             hasStartedRecovery = true;
         });
         vacateMembers(editor, lostIds);

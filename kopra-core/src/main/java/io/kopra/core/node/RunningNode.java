@@ -145,8 +145,8 @@ final class RunningNode implements Membership.Host {
                 check.getAbandonedIds(),
                 membership::handleRestart,
                 membership::getFallbackState);
-        jumpRequester = new JumpRequester(
-                topology, messenger, peerRecords, runId, check.getAbandonedIds(), membership::handleJumpRequest);
+        jumpRequester =
+                new JumpRequester(topology, messenger, peerRecords, runId, check, membership::handleJumpRequest);
         topology.getPendingJumps().setJumpRequired(check.requiresJump() || nodeRecord.getUndoneOffset() > 0);
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);

@@ -21,14 +21,14 @@ import java.util.stream.Stream;
  * Asks for a position jump in this node's shards while one is required. Only a map with this process's token answers
  * that: any other jump may itself be part of the lost history.
  *
- * <p>After a forced start it first asks for a map that gives up {@code abandonedIds}, so that this node serves no group while
+ * <p>After a forced start it first asks for a map that gives up the skipped members, so that this node serves no group while
  * they could return with another history.
  */
 public final class JumpRequester {
     private final Topology topology;
     private final Messenger messenger;
     private final PeerRecords peerRecords;
-    private final Set<Integer> abandonedIds;
+    private final StartupCheck check;
     private final Set<Integer> givenUpIds = new HashSet<>();
     private final Consumer<JumpRequest> ownController;
 
@@ -40,12 +40,12 @@ public final class JumpRequester {
             Messenger messenger,
             PeerRecords peerRecords,
             long runId,
-            Set<Integer> abandonedIds,
+            StartupCheck check,
             Consumer<JumpRequest> ownController) {
         this.topology = topology;
         this.messenger = messenger;
         this.peerRecords = peerRecords;
-        this.abandonedIds = abandonedIds;
+        this.check = check;
         this.ownController = ownController;
         token = runId;
     }
@@ -84,6 +84,7 @@ public final class JumpRequester {
                     JumpRequest.newBuilder()
                             .setMemberId(ownId)
                             .setToken(token)
+                            .setIsForced(check.isForced())
                             .setUndoneOffset(peerRecords.getUndoneOffset())
                             .build());
         }
@@ -92,7 +93,7 @@ public final class JumpRequester {
     /** Returns the skipped members that no map has given up yet. One of them may share a shard that moves here later. */
     private List<Integer> updateSkippedIds(Member ownMember) {
         List<Integer> skippedIds = new ArrayList<>();
-        for (int memberId : abandonedIds) {
+        for (int memberId : check.getAbandonedIds()) {
             if (givenUpIds.contains(memberId)
                     || ShardRecords.isEvictedFromShards(topology.getShardMap(), memberId, ownMember)) {
                 givenUpIds.add(memberId);

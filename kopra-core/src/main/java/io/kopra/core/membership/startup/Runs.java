@@ -42,7 +42,7 @@ public final class Runs {
     }
 
     /** Returns a random value that is never 0. */
-    static long drawToken(NodeRuntime runtime) {
+    public static long drawToken(NodeRuntime runtime) {
         return runtime.environment().random().nextLong() | 1;
     }
 

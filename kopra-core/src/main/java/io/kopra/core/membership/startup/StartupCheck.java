@@ -243,6 +243,11 @@ public final class StartupCheck {
         return !isDiskProven && (isForced || (shardMap.getSitesCount() == 1 && nodeRecord.getIncarnation() > 0));
     }
 
+    /** Returns whether an operator has accepted that this disk, which has no watermark, may lack commits. */
+    public boolean isForced() {
+        return isForced && !isDiskProven;
+    }
+
     /** The queries go on during a resync, which must learn of a source that has become empty. */
     public void stopQueries() {
         isQuerying = false;

@@ -162,14 +162,21 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         return BackupException.findReadable(() -> findManifest(directoryName, backupId));
     }
 
-    /** Returns a finished backup, or the latest one if {@code backupId} is null. */
+    /** Returns null if neither manifest of the backup is readable and intact. */
+    @Nullable
+    String findClusterId(String backupId) {
+        return Stream.of(FINISHED, STARTED)
+                .flatMap(directoryName ->
+                        Stream.ofNullable(BackupException.findReadable(() -> findManifest(directoryName, backupId))))
+                .map(BackupManifest::getClusterId)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns a finished backup. If {@code backupId} is null, see {@link LatestBackups#openOnlyClusterBackup}. */
     public Backup openBackup(@Nullable String backupId) {
         if (backupId == null) {
-            NavigableSet<String> finishedIds = readCatalog().finishedIds();
-            if (finishedIds.isEmpty()) {
-                throw new BackupException("NOT_FOUND", store + " has no finished backup");
-            }
-            return openBackup(finishedIds.getLast());
+            return new LatestBackups(this).openOnlyClusterBackup();
         }
         BackupManifest manifest = hasObject(DELETED, backupId) ? null : findManifest(FINISHED, backupId);
         if (manifest == null || isOrphanManifest(backupId)) {

@@ -141,7 +141,10 @@ public final class BackupCommand {
         @Mixin
         BackupOptions options = new BackupOptions();
 
-        @Option(names = "--backup", paramLabel = "ID", description = "Default: the latest finished backup.")
+        @Option(
+                names = "--backup",
+                paramLabel = "ID",
+                description = "Default: the latest finished backup, unless several clusters share the repository.")
         @Nullable
         String backupId;
 

@@ -10,6 +10,7 @@ import io.kopra.backup.ClusterControl;
 import io.kopra.backup.RestoreRunIds;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.LatestBackups;
 import io.kopra.backup.repository.Repository;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
@@ -40,7 +41,7 @@ final class BackupRestoreCommand implements KopraCommand {
     @Mixin
     BackupOptions options = new BackupOptions();
 
-    @Option(names = "--backup", paramLabel = "ID", description = "Default: the latest finished backup.")
+    @Option(names = "--backup", paramLabel = "ID", description = "Default: the latest finished backup of this cluster.")
     @Nullable
     String backupId;
 
@@ -87,11 +88,14 @@ final class BackupRestoreCommand implements KopraCommand {
                 Repository repository = options.openRepository(id -> restoresAll || id.equals(groupId), terminal)) {
             ClusterControl control = BackupOptions.createControl(admin, options.connection.getTimeout());
             List<String> scope = new ArrayList<>(listScopeArguments());
-            scope.add("in cluster " + control.getShardMap().getClusterId());
+            String clusterId = control.getShardMap().getClusterId();
+            scope.add("in cluster " + clusterId);
             Backup backup;
             long runId;
             if (resumedRunId == null) {
-                backup = repository.openBackup(backupId);
+                backup = backupId == null && options.file == null
+                        ? new LatestBackups(repository).openClusterBackup(clusterId)
+                        : repository.openBackup(backupId);
                 runId = RestoreRunIds.generateRunId(backup, scope);
             } else {
                 runId = HexFormat.fromHexDigitsToLong(resumedRunId);
@@ -141,6 +145,7 @@ final class BackupRestoreCommand implements KopraCommand {
     private CommandResult createResult(Backup backup, long runId, Object details, String text) {
         JsonObject json = Json.convertToObject(details);
         json.addProperty("backup_id", backup.getManifest().getBackupId());
+        json.addProperty("source_cluster_id", backup.getManifest().getClusterId());
         json.addProperty("created_at", formatCreationTime(backup));
         json.addProperty("run_id", HexFormat.of().toHexDigits(runId));
         json.addProperty("is_resumed", resumedRunId != null);
@@ -151,8 +156,11 @@ final class BackupRestoreCommand implements KopraCommand {
     }
 
     private static String describeBackup(Backup backup) {
-        return "backup %s, from %s"
-                .formatted(Text.escapeText(backup.getManifest().getBackupId()), formatCreationTime(backup));
+        return "backup %s of cluster %s, from %s"
+                .formatted(
+                        Text.escapeText(backup.getManifest().getBackupId()),
+                        Text.escapeText(backup.getManifest().getClusterId()),
+                        formatCreationTime(backup));
     }
 
     private static String formatCreationTime(Backup backup) {

@@ -99,7 +99,7 @@ class BackupRepositoryTest {
                     }
                 }));
         waitUntil(() -> transferCount.get() > 200);
-        cluster.runBackupCommand(0, "create", repository);
+        JsonObject backup = cluster.runBackupCommand(0, "create", repository);
         cluster.runBackupCommand(0, "restore", repository, "--all");
         isRunning.set(false);
         transfers.join();
@@ -107,11 +107,39 @@ class BackupRepositoryTest {
 
         try (TestCluster newCluster = new TestCluster(directory, "new")) {
             for (TestCluster target : List.of(cluster, newCluster, newCluster)) {
-                target.runBackupCommand(0, "restore", repository, "--all");
+                target.runBackupCommand(0, "restore", repository, "--all", formatIdOption(backup));
                 assertThat(readFinalSum(target.getClient())).isZero();
                 assertThat(ACCOUNTS).anyMatch(account -> readCount(target.getClient(), account) != 0);
             }
         }
+    }
+
+    @Test
+    void otherClustersBackupIsUsedOnlyIfItIsNamed() throws IOException {
+        JsonObject ownBackup = cluster.runBackupCommand(0, "create", repository);
+        JsonObject stagingBackup;
+        try (TestCluster staging = new TestCluster(directory, "staging")) {
+            staging.getClient()
+                    .runTransaction("account1", TIMEOUT, transaction -> transaction.putLong(COUNT_KEY, 7))
+                    .requireCommitted();
+            for (String scope : List.of("--group=account1", "--all")) {
+                assertThat(staging.runBackupCommand(1, "restore", repository, scope)
+                                .toString())
+                        .contains("--backup ID", ownBackup.get("backup_id").getAsString());
+            }
+            stagingBackup = staging.runBackupCommand(0, "create", repository);
+        }
+        assertThat(cluster.runOffline(1, "verify", repository).toString()).contains("2 clusters");
+
+        for (String scope : List.of("--group=account1", "--all")) {
+            addToCount("account1", 5);
+            cluster.runBackupCommand(0, "restore", repository, scope);
+            assertThat(readCount(client, "account1")).isZero();
+        }
+        JsonObject named =
+                cluster.runBackupCommand(0, "restore", repository, "--group=account1", formatIdOption(stagingBackup));
+        assertThat(named.get("source_cluster_id").getAsString()).isEqualTo("staging");
+        assertThat(readCount(client, "account1")).isEqualTo(7);
     }
 
     @Test
@@ -371,7 +399,7 @@ class BackupRepositoryTest {
 
         cluster.runOffline(0, "delete", repository, formatIdOption(cluster.runBackupCommand(0, "create", repository)));
         JsonObject old = cluster.runOffline(0, "verify", repository);
-        cluster.runBackupCommand(0, "restore", repository, "--group=g");
+        cluster.runBackupCommand(0, "restore", repository, "--group=g", formatIdOption(old));
 
         assertThat(readRows("g")).map(row -> row.getValue().toStringUtf8()).containsExactly("2");
         cluster.runOffline(0, "delete", repository, formatIdOption(old));

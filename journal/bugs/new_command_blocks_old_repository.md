@@ -17,3 +17,5 @@ The command wrote its manifest in the new format before it had asked a node for 
 ## Tests
 
 `BackupCreatorTest.refusesNodesOfAnEarlierReleaseBeforeItUsesTheRepository`. The tester's script holds on real processes.
+
+Release 0.6.0 removed the check and its test, since they served only nodes of 0.2.0.

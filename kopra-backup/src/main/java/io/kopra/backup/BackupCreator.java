@@ -1,5 +1,6 @@
 package io.kopra.backup;
 
+import com.google.common.collect.Sets;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.BackupChange;
@@ -14,6 +15,7 @@ import io.kopra.api.proto.PartitionTask;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.backup.repository.Backup;
+import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.BackupIds;
 import io.kopra.backup.repository.BackupWriter;
 import io.kopra.backup.repository.CutLease;
@@ -37,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the groups of a running cluster to a repository. */
 public final class BackupCreator {
-    /** {@code isResumed} means that the backup has the cut of an earlier command, which had stopped. */
-    public record Result(BackupManifest manifest, boolean isResumed) {}
-
     private static final int MAX_START_ATTEMPTS = 3;
     private static final Duration START_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -103,30 +102,55 @@ public final class BackupCreator {
     }
 
     /**
-     * Copies a consistent cut of the cluster. A failure leaves the cut held, so that the next call continues the backup.
+     * Copies a new consistent cut of the cluster. It reuses the chunks of stopped backups, and then deletes those backups.
      *
-     * @param isFull whether the backup shares no chunk with earlier ones
+     * @param isFull whether the backup shares no chunk with a finished one
      */
-    public Result copyCluster(boolean isFull) {
-        control.checkNodeRelease();
-        BackupManifest stopped = takeOverStoppedBackup(isFull);
-        long runId = stopped == null ? new SecureRandom().nextLong() : stopped.getRunId();
+    public BackupManifest copyCluster(boolean isFull) {
+        endStoppedCut();
+        long runId = new SecureRandom().nextLong();
         BackupManifest finished;
         try (CutLease lease = CutLease.acquireLease(repository, runId, CutLease.TIMEOUT)) {
-            BackupManifest started = stopped == null ? startBackup(runId, isFull) : stopped;
+            BackupManifest started = startBackup(runId, isFull);
             BackupWriter.PartitionCopier copier = (partitions, findBase) -> Partitions.visitPartitions(
                     "Copying",
                     partitions,
                     runner,
                     progressPrinter,
                     partition -> copyPartition(started, partition, findBase.apply(partition)));
-            finished = runWhileRenewingCut(
-                    started,
-                    () -> new BackupWriter(repository, started).writeBackup(copier, () -> checkCutIsHeld(started)));
-            endCut(runId);
+            try {
+                finished = runWhileRenewingCut(
+                        started,
+                        () -> new BackupWriter(repository, started).writeBackup(copier, () -> checkCutIsHeld(started)));
+            } finally {
+                endCut(runId);
+            }
             lease.deleteLeases(control.getShardMap().getBackup());
         }
-        return new Result(finished, stopped != null);
+        deleteStoppedBackups(finished.getBackupId());
+        return finished;
+    }
+
+    /** Deletes this cluster's unfinished backups before {@code finishedId}. A failure is only reported. */
+    private void deleteStoppedBackups(String finishedId) {
+        // A copy of the cluster has the same cluster id, but other run ids.
+        List<Long> runIds = control.getShardMap().getBackup().getRecentCutRunIdsList();
+        String problem;
+        try {
+            Repository.Catalog catalog = repository.readCatalog();
+            List<String> stoppedIds = Sets.difference(catalog.ids().headSet(finishedId), catalog.finishedIds()).stream()
+                    .flatMap(backupId -> Stream.ofNullable(repository.findIntactManifest(catalog, backupId)))
+                    .filter(manifest -> runIds.contains(manifest.getRunId()))
+                    .map(BackupManifest::getBackupId)
+                    .toList();
+            problem =
+                    new BackupDeleter(repository).deleteIfUnfinished(stoppedIds).keptPacksReason();
+        } catch (BackupException | UncheckedIOException exception) {
+            problem = exception.getMessage();
+        }
+        if (problem != null) {
+            progressPrinter.accept("A stopped backup may keep its data until `kopra backup delete` runs: " + problem);
+        }
     }
 
     /** Ends any backup or restore of the cluster, and returns the state before that. */
@@ -164,41 +188,21 @@ public final class BackupCreator {
                 control, TaskRunner.createLocalRunner(template, noRepository, () -> client), progressPrinter);
     }
 
-    /**
-     * Returns the repository's unfinished backup if its cut is still held and its command has stopped. Ends a cut of
-     * this repository that cannot be resumed, and throws if its command is running.
-     */
-    private @Nullable BackupManifest takeOverStoppedBackup(boolean isFull) {
+    /** Ends the cluster's cut if it is that of a stopped command of this repository. Throws if any other cut is held. */
+    private void endStoppedCut() {
         BackupState state = control.fetchCurrentMap().getBackup();
         if (state.getCutEpoch() == 0) {
-            return null;
+            return;
         }
         long runId = state.getCutRunId();
-        boolean hasLease = CutLease.waitUntilStopped(repository, runId, CutLease.TIMEOUT, progressPrinter);
-        Repository.Catalog catalog = repository.readCatalog();
-        BackupManifest earlier = streamManifests(catalog)
-                .filter(manifest -> manifest.getRunId() == runId)
-                .findFirst()
-                .orElse(null);
-        if (earlier != null
-                && earlier.getFormatVersion() == Repository.FORMAT_VERSION
-                && earlier.getCutEpoch() == state.getCutEpoch()
-                && !catalog.finishedIds().contains(earlier.getBackupId())
-                && (!isFull || earlier.getBaseBackupIdsCount() == 0)) {
-            ShardMap renewed = control.submitChange(BackupChange.Kind.RENEW_CUT, runId);
-            if (renewed.getBackup().getCutEpoch() == earlier.getCutEpoch()) {
-                progressPrinter.accept("Resuming backup " + earlier.getBackupId());
-                return earlier;
-            }
-        } else if (hasLease || earlier != null) {
-            progressPrinter.accept("Ending the cut of a stopped backup, which this command cannot resume");
+        if (CutLease.waitUntilStopped(repository, runId, CutLease.TIMEOUT, progressPrinter)) {
+            progressPrinter.accept("Ending the cut of a stopped backup");
             control.submitChange(BackupChange.Kind.END_CUT, runId);
         } else if (control.fetchCurrentMap().getBackup().getCutEpoch() != 0) {
             throw new BackupException(
                     "INVALID_REQUEST",
                     "Another backup is running; if its command has stopped, run `kopra backup cancel`");
         }
-        return null;
     }
 
     /** Returns the intact manifests of this cluster's backups, newest first. */
@@ -213,13 +217,19 @@ public final class BackupCreator {
     private BackupManifest startBackup(long runId, boolean isFull) {
         ShardMap shardMap = control.fetchCurrentMap();
         Repository.Catalog catalog = repository.readCatalog();
-        BackupManifest.Builder manifest = createManifest(shardMap, catalog).setShardsPerPartition(Integer.MAX_VALUE);
+        BackupManifest.Builder manifest = createManifest(shardMap, catalog)
+                .setShardsPerPartition(Integer.MAX_VALUE)
+                .setIsFull(isFull);
         Set<String> baseIds = repository.listBaseIds(catalog);
         Iterator<BackupManifest> bases = streamManifests(catalog)
                 .filter(base -> baseIds.contains(base.getBackupId()))
                 .iterator();
-        while (!isFull && bases.hasNext()) {
+        while (bases.hasNext()) {
             BackupManifest base = bases.next();
+            boolean isBaseFinished = catalog.finishedIds().contains(base.getBackupId());
+            if (isFull && (isBaseFinished || !base.getIsFull())) {
+                break;
+            }
             // If the map lacks the cut, every disk may have been rolled back, and log positions may occur again.
             if (!shardMap.getBackup().getRecentCutRunIdsList().contains(base.getRunId())
                     || base.getFormatVersion() != Repository.FORMAT_VERSION) {
@@ -227,7 +237,7 @@ public final class BackupCreator {
             }
             manifest.addBaseBackupIds(base.getBackupId())
                     .setShardsPerPartition(Math.min(manifest.getShardsPerPartition(), base.getShardsPerPartition()));
-            if (catalog.finishedIds().contains(base.getBackupId())) {
+            if (isBaseFinished) {
                 break;
             }
         }

@@ -5,10 +5,8 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
-import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
@@ -70,18 +68,6 @@ public final class ClusterControl {
     synchronized ShardMap submitChange(MembershipChange change) {
         shardMap = callAnyMember(AdminGrpc.getChangeMembershipMethod(), change);
         return shardMap;
-    }
-
-    /** Throws if the nodes are of release 0.2.0 or earlier, which cannot use a repository with a manifest of this release. */
-    void checkNodeRelease() {
-        NodeStatus status = callAnyMember(AdminGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance());
-        // Later releases report their address.
-        if (status.getAddress().isEmpty()) {
-            throw new BackupException(
-                    "INVALID_REQUEST",
-                    "Node %s runs release 0.2.0 or earlier. Make the backup with the kopra command of that release"
-                            .formatted(status.getNodeName()));
-        }
     }
 
     /** Tries every site before it times out. */

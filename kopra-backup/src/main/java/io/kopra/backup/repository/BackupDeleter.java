@@ -27,35 +27,55 @@ public record BackupDeleter(Repository repository) {
     private static final int MAX_CONCURRENT_DELETES = 32;
 
     /** {@code keptPacksReason} is null unless a later delete has to remove the unused packs. */
-    public record Result(
-            String backupId, int deletedPackCount, @Nullable String keptPacksReason) {}
+    public record Result(int deletedPackCount, @Nullable String keptPacksReason) {}
+
+    public Result deleteBackup(String backupId) {
+        return deleteBackups(List.of(backupId));
+    }
+
+    /** Deletes each of {@code backupIds}, unless its command has reported success or can still do so. */
+    public Result deleteIfUnfinished(List<String> backupIds) {
+        // A command writes its finished manifest and then checks its started one, so one side sees the other's change.
+        deleteObjects(backupIds.stream().map(backupId -> Repository.STARTED + "/" + backupId));
+        List<String> unfinishedIds = backupIds.stream()
+                .filter(backupId -> !repository.hasObject(Repository.FINISHED, backupId))
+                .toList();
+        return unfinishedIds.isEmpty() ? new Result(0, null) : deleteBackups(unfinishedIds);
+    }
 
     /** Refuses to delete a finished backup while another may be running, which probably reuses its packs. */
-    public Result deleteBackup(String backupId) {
+    public Result deleteBackups(List<String> backupIds) {
         // Before the catalog, because a backup's started manifest is older than its id marker.
         Set<String> markedIds = repository.listIds(Repository.IDS);
         Repository.Catalog catalog = repository.readCatalog();
-        if (!catalog.ids().contains(backupId)
-                && !markedIds.contains(backupId)
-                && !catalog.deletedIds().contains(backupId)
-                && !repository.hasObject(Repository.FINISHED, backupId)
-                && repository.listIndexNames().stream()
-                        .noneMatch(name -> name.backupId().equals(backupId))) {
-            throw repository.createNotFoundException(Repository.STARTED, backupId);
+        for (String backupId : backupIds) {
+            if (!catalog.ids().contains(backupId)
+                    && !markedIds.contains(backupId)
+                    && !catalog.deletedIds().contains(backupId)
+                    && !repository.hasObject(Repository.FINISHED, backupId)
+                    && repository.listIndexNames().stream()
+                            .noneMatch(name -> name.backupId().equals(backupId))) {
+                throw repository.createNotFoundException(Repository.STARTED, backupId);
+            }
         }
-        boolean isFinished = catalog.finishedIds().contains(backupId);
-        if (isFinished) {
+        List<String> finishedIds =
+                backupIds.stream().filter(catalog.finishedIds()::contains).toList();
+        if (!finishedIds.isEmpty()) {
             checkNoBackupIsRunning(catalog);
         }
-        try {
-            repository.putMarker(Repository.DELETED + "/" + backupId);
-        } catch (UncheckedIOException _) {
-            deleteWithoutTombstone(backupId, markedIds.contains(backupId));
+        for (String backupId : backupIds) {
+            try {
+                repository.putMarker(Repository.DELETED + "/" + backupId);
+            } catch (UncheckedIOException _) {
+                deleteWithoutTombstone(backupId, markedIds.contains(backupId));
+            }
         }
         removeDeletedBackups();
-        if (repository.hasBackup(backupId)) {
-            throw new BackupException(
-                    "UNAVAILABLE", "Backup %s finished during its delete; repeat the delete".formatted(backupId));
+        for (String backupId : backupIds) {
+            if (repository.hasBackup(backupId)) {
+                throw new BackupException(
+                        "UNAVAILABLE", "Backup %s finished during its delete; repeat the delete".formatted(backupId));
+            }
         }
         int packCount;
         try {
@@ -64,17 +84,16 @@ public record BackupDeleter(Repository repository) {
             if (Thread.currentThread().isInterrupted()) {
                 throw exception;
             }
-            return new Result(backupId, 0, exception.getMessage());
+            return new Result(0, exception.getMessage());
         }
-        repository.store().deleteObject(Repository.FINISHED + "/" + backupId);
+        deleteObjects(backupIds.stream().map(backupId -> Repository.FINISHED + "/" + backupId));
         deleteObjects(markedIds.stream()
-                .filter(markedId -> markedId.equals(backupId) || !catalog.ids().contains(markedId))
+                .filter(markedId ->
+                        backupIds.contains(markedId) || !catalog.ids().contains(markedId))
                 .map(markedId -> Repository.IDS + "/" + markedId));
         // The command of an unfinished backup may still write its manifest, at any later time.
-        if (isFinished) {
-            repository.store().deleteObject(Repository.DELETED + "/" + backupId);
-        }
-        return new Result(backupId, packCount, null);
+        deleteObjects(finishedIds.stream().map(backupId -> Repository.DELETED + "/" + backupId));
+        return new Result(packCount, null);
     }
 
     private void deleteWithoutTombstone(String backupId, boolean hasIdMarker) {

@@ -192,10 +192,6 @@ public final class BackupWriter {
         BackupManifest.Builder finished = started.toBuilder();
         partitionTotals.forEach(totals -> Backup.addToTotals(finished.addIndexIds(totals.getIndexIds(0)), totals));
         repository.checkBackupExists(backupId);
-        if (repository.hasObject(Repository.FINISHED, backupId)) {
-            // This command was paused, and another has resumed the backup.
-            return repository.openBackup(backupId).getManifest();
-        }
         repository.finishBackup(finished.build());
         // A delete may have run since the check.
         if (repository.hasObject(Repository.DELETED, backupId) || !repository.hasObject(Repository.STARTED, backupId)) {

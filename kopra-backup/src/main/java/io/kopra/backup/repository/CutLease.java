@@ -91,7 +91,7 @@ public final class CutLease implements AutoCloseable {
         });
     }
 
-    /** Lets the next command take over without waiting for the timeout. */
+    /** Lets the next command end the cut without waiting for the timeout. */
     @Override
     public void close() {
         boolean wasInterrupted = Thread.interrupted();

@@ -124,6 +124,19 @@ class CommitProtocolTest {
     }
 
     @Test
+    void deleteOfAStoppedBackupKeepsOneThatReportsSuccessInAnyInterleaving() {
+        BackupManifest started = createManifest(NEW_ID, BASE_ID);
+        repository.startBackup(started);
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            copyPartition(repository, started, partition, null);
+        }
+        interleaveCommands(
+                paused -> writeBackup(paused, started),
+                paused -> new BackupDeleter(paused).deleteIfUnfinished(List.of(NEW_ID)),
+                this::checkBackups);
+    }
+
+    @Test
     void deleteIsRefusedWhileAnotherClustersBackupIsRunning() {
         repository.startBackup(createManifest(NEW_ID, BASE_ID));
         createBackup(

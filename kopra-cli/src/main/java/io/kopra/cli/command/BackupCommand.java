@@ -2,6 +2,7 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.gson.JsonObject;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupState;
 import io.kopra.backup.BackupCreator;
@@ -13,6 +14,7 @@ import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ZipStore;
 import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.Json;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
@@ -43,7 +45,7 @@ public final class BackupCommand {
     private BackupCommand() {}
 
     /** {@code sizeBytes} counts the compressed chunks, and {@code writtenBytes} those that no earlier backup has.
-     * {@code createdAt} is the time of the cut. Only {@code create} sets {@code isResumed}. */
+     * {@code createdAt} is the time of the cut. */
     private record Summary(
             String backupId,
             String clusterId,
@@ -54,13 +56,8 @@ public final class BackupCommand {
             long rowCount,
             long uncompressedBytes,
             long sizeBytes,
-            long writtenBytes,
-            @Nullable Boolean isResumed) {
+            long writtenBytes) {
         Summary(BackupManifest manifest, boolean isFinished) {
-            this(manifest, isFinished, null);
-        }
-
-        Summary(BackupManifest manifest, boolean isFinished, @Nullable Boolean isResumed) {
             this(
                     manifest.getBackupId(),
                     manifest.getClusterId(),
@@ -71,8 +68,7 @@ public final class BackupCommand {
                     manifest.getRowCount(),
                     manifest.getUncompressedBytes(),
                     manifest.getTotalBytes(),
-                    manifest.getWrittenBytes(),
-                    isResumed);
+                    manifest.getWrittenBytes());
         }
 
         String formatText() {
@@ -95,8 +91,7 @@ public final class BackupCommand {
     @Command(
             name = "create",
             description =
-                    "Copy a consistent cut of the cluster, or one group. A repository gets only the changed groups,"
-                            + " and resumes its unfinished backup.")
+                    "Copy a consistent cut of the cluster, or one group. A repository gets only the changed groups.")
     static final class Create implements KopraCommand {
         @Mixin
         BackupOptions options = new BackupOptions();
@@ -126,12 +121,8 @@ public final class BackupCommand {
                     file.finishFile();
                     return verifyBackup(repository.openBackup(null), options, terminal);
                 }
-                BackupCreator.Result result = creator.copyCluster(isFull);
-                Summary summary = new Summary(result.manifest(), true, result.isResumed());
-                return CommandResult.createSuccess(
-                        summary,
-                        summary.formatText()
-                                + (result.isResumed() ? ". It was resumed, so it lacks the commits since then" : ""));
+                Summary summary = new Summary(creator.copyCluster(isFull), true);
+                return CommandResult.createSuccess(summary, summary.formatText());
             }
         }
     }
@@ -205,8 +196,10 @@ public final class BackupCommand {
                 BackupDeleter.Result result = new BackupDeleter(repository).deleteBackup(backupId);
                 String text = "Deleted backup %s and %,d packs".formatted(backupId, result.deletedPackCount());
                 String reason = result.keptPacksReason();
+                JsonObject json = Json.convertToObject(result);
+                json.addProperty("backup_id", backupId);
                 return CommandResult.createSuccess(
-                        result,
+                        json,
                         reason == null
                                 ? text
                                 : Text.escapeText("%s. A later delete frees its space: %s".formatted(text, reason)));

@@ -51,6 +51,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +61,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class BackupRepositoryTest {
@@ -220,24 +223,48 @@ class BackupRepositoryTest {
     }
 
     @Test
-    void failedBackupResumesAtItsCut() throws IOException {
+    void backupAfterAFailedOneHasTheCommitsSinceThen() throws IOException {
         Path blockingFile = Files.createFile(Files.createDirectory(root).resolve("packs"));
         assertThat(cluster.runBackupCommand(1, "create", repository).toString()).contains("IO_ERROR");
         assertThat(cluster.runOffline(0, "list", repository).toString()).contains("\"is_finished\":false");
-        String otherFile = directory.resolve("other").toString();
-        assertThat(cluster.runBackupCommand(1, "create", otherFile).toString()).contains("kopra backup cancel");
+        assertThat(cluster.runBackupCommand(0, "cancel").get("cancelled_backup").getAsBoolean())
+                .isFalse();
         addToCount("account1", 5);
         Files.delete(blockingFile);
 
-        assertThat(cluster.runBackupCommand(0, "create", repository)
-                        .get("is_resumed")
-                        .getAsBoolean())
-                .isTrue();
+        cluster.runBackupCommand(0, "create", repository);
         cluster.runBackupCommand(0, "restore", repository, "--group=account1");
 
-        assertThat(readCount(client, "account1")).isZero();
-        assertThat(cluster.runBackupCommand(0, "cancel").get("cancelled_backup").getAsBoolean())
-                .isFalse();
+        assertThat(readCount(client, "account1")).isEqualTo(5);
+    }
+
+    /** The first command pauses before its manifest, with its cut held and its lease released. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupAfterAStoppedOneReusesItsChunksButNotItsCut(boolean isFull) throws IOException {
+        AtomicReference<JsonObject> second = new AtomicReference<>(new JsonObject());
+        try (Repository intact = openRepository()) {
+            ObjectStore store = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+                if (method.getName().startsWith("putObject")
+                        && arguments[0].toString().startsWith("leases/")) {
+                    arguments[1] = ByteString.copyFromUtf8("released");
+                }
+                return invokeMethod(intact.store(), method, arguments);
+            });
+            assertThatThrownBy(() -> createBackup(new Repository(store), isFull, () -> {
+                        addToCount("account1", 5);
+                        second.set(cluster.runBackupCommand(0, "create", repository, "--full=" + isFull));
+                    }))
+                    .hasMessageContaining("has no started backup");
+        }
+
+        JsonObject summary = requireNonNull(second.get());
+        assertThat(summary.get("written_bytes").getAsLong())
+                .isBetween(1L, summary.get("size_bytes").getAsLong() / 50);
+        assertThat(cluster.runOffline(0, "list", repository).getAsJsonArray("backups"))
+                .containsExactly(summary);
+        cluster.runBackupCommand(0, "restore", repository, "--all");
+        assertThat(readCount(client, "account1")).isEqualTo(5);
     }
 
     /** The later pages of a group are pinned reads, which do not check that the cut is still held. */
@@ -329,7 +356,7 @@ class BackupRepositoryTest {
     }
 
     @Test
-    void fullBackupDoesNotResumeAnIncrementalOne() {
+    void fullBackupReusesNoChunkOfAStoppedIncrementalOne() {
         cluster.runBackupCommand(0, "create", repository);
         assertThatThrownBy(() -> createBackup(() -> {
                     throw new IllegalStateException("stopped");
@@ -339,7 +366,8 @@ class BackupRepositoryTest {
         JsonObject full = cluster.runBackupCommand(0, "create", repository, "--full");
 
         assertThat(full.get("written_bytes")).isEqualTo(full.get("size_bytes"));
-        assertThat(full.get("is_resumed").getAsBoolean()).isFalse();
+        JsonObject nextFull = cluster.runBackupCommand(0, "create", repository, "--full");
+        assertThat(nextFull.get("written_bytes")).isEqualTo(nextFull.get("size_bytes"));
     }
 
     @Test
@@ -476,11 +504,11 @@ class BackupRepositoryTest {
                     throw new UncheckedIOException(new IOException("injected"));
                 });
                 try {
-                    createBackup(new Repository(failing), () -> {});
+                    createBackup(new Repository(failing), /* isFull= */ false, () -> {});
                 } catch (UncheckedIOException exception) {
                     assertThat(exception).hasMessageContaining("injected");
                     verifyFinishedBackups(intact);
-                    createBackup(intact, () -> {});
+                    createBackup(intact, /* isFull= */ false, () -> {});
                 }
                 failureCount += remainingCount.get() < 0 ? 1 : 0;
                 new BackupDeleter(intact).deleteBackup(previousId);
@@ -519,11 +547,11 @@ class BackupRepositoryTest {
     /** Runs {@code afterCopying} between the last task and the manifest. */
     private void createBackup(Runnable afterCopying) throws IOException {
         try (Repository target = openRepository()) {
-            createBackup(target, afterCopying);
+            createBackup(target, /* isFull= */ false, afterCopying);
         }
     }
 
-    private void createBackup(Repository target, Runnable afterCopying) throws IOException {
+    private void createBackup(Repository target, boolean isFull, Runnable afterCopying) throws IOException {
         try (AdminClient admin = openAdminClient()) {
             AtomicBoolean hasCopied = new AtomicBoolean();
             Consumer<String> progressPrinter = line -> {
@@ -532,7 +560,7 @@ class BackupRepositoryTest {
                 }
             };
             new BackupCreator(createControl(admin), target, createLocalRunner(target), progressPrinter)
-                    .copyCluster(/* isFull= */ false);
+                    .copyCluster(isFull);
         }
     }
 

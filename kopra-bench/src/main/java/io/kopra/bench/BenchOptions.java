@@ -9,11 +9,12 @@ import picocli.CommandLine.Option;
 /** The options of {@code kopra bench}, as a picocli mixin. A program may also assign the fields. */
 public final class BenchOptions {
     private static final int RATE_PER_THREAD = 75_000;
+    private static final int MEAN_BODY_KIB = 40;
 
     @Option(
             names = "--groups",
             paramLabel = "N",
-            description = "Groups of all generators together. Default: 10000; fanout: 3000.")
+            description = "Groups of all generators together. Default: 10000; mail-bodies: 2000; fanout: 3000.")
     public @Nullable Integer groupCount;
 
     @Option(
@@ -21,7 +22,7 @@ public final class BenchOptions {
             paramLabel = "PER_SECOND",
             description =
                     "Transactions per second of all generators together; for calendar, bookings. Default: mail and"
-                            + " outage 1000, mail-write and calendar 500, watch 100, fanout 1.")
+                            + " outage 1000, mail-bodies, mail-write and calendar 500, watch 100, fanout 1.")
     public @Nullable Double ratePerSecond;
 
     @Option(
@@ -96,6 +97,18 @@ public final class BenchOptions {
             paramLabel = "N",
             description = "mail, outage: median of the preloaded mailbox sizes. Default: ${DEFAULT-VALUE}.")
     public int medianMessageCount = 2;
+
+    @Option(
+            names = "--large-site",
+            paramLabel = "SITE",
+            description = "The site that is the home of --large-site-share of the groups. Default: equal shares.")
+    public @Nullable String largeSite;
+
+    @Option(
+            names = "--large-site-share",
+            paramLabel = "FRACTION",
+            description = "The share of --large-site. Default: ${DEFAULT-VALUE}.")
+    public double largeSiteShare = 0.31;
 
     @Option(
             names = "--uniform-sites",
@@ -210,6 +223,7 @@ public final class BenchOptions {
         checkRange("--load-concurrency", getLoadConcurrency(workload), 1, 100_000);
         checkRange("--verify-unwritten", verifiedUnwrittenFraction, 0, 1);
         checkRange("--median-messages", medianMessageCount, 1, 100_000);
+        checkRange("--large-site-share", largeSiteShare, 0, 1);
         checkRange("--receivers", receiverCount, 1, 10_000);
         checkRange("--surge-factor", surgeFactor, 1, 1_000);
         checkRange("--surge-after", surgeAfterSeconds, 0, 1e6);
@@ -218,10 +232,13 @@ public final class BenchOptions {
             checkRange("--cut-after", getCutAfterSeconds(), 0, durationSeconds);
             checkRange("--cut-duration", getCutDurationSeconds(), 1, durationSeconds - getCutAfterSeconds() - 1);
         }
-        boolean hasIndependentGroups =
-                workload == WorkloadKind.MAIL || workload == WorkloadKind.OUTAGE || workload == WorkloadKind.MAIL_WRITE;
-        if (!hasIndependentGroups && (reusesGroups || generatorCount > 1)) {
-            throw new IllegalArgumentException("--reuse-groups and --generator-count do not apply to " + workload);
+        boolean hasIndependentGroups = workload == WorkloadKind.MAIL
+                || workload == WorkloadKind.MAIL_BODIES
+                || workload == WorkloadKind.OUTAGE
+                || workload == WorkloadKind.MAIL_WRITE;
+        if (!hasIndependentGroups && (reusesGroups || generatorCount > 1 || largeSite != null)) {
+            throw new IllegalArgumentException(
+                    "--reuse-groups, --generator-count and --large-site do not apply to " + workload);
         }
         if (reusesGroups && groupPrefix == null) {
             throw new IllegalArgumentException("--reuse-groups requires --group-prefix");
@@ -249,7 +266,10 @@ public final class BenchOptions {
         return loadConcurrency != null
                 ? loadConcurrency
                 : Math.clamp(getGroupCount(workload) / generatorCount / 20, 1_000, 16_000)
-                        / Math.clamp(medianMessageCount / 8, 1, 100);
+                        / Math.clamp(
+                                medianMessageCount * (workload == WorkloadKind.MAIL_BODIES ? MEAN_BODY_KIB : 1L) / 8,
+                                1,
+                                100);
     }
 
     /** Returns the multiple of the rate that is offered {@code elapsedNanos} after the start of the measured time. */

@@ -13,6 +13,7 @@ import io.kopra.bench.report.BenchResult.RunDescription;
 import io.kopra.bench.report.InterferenceReport;
 import io.kopra.bench.workload.GroupSet;
 import io.kopra.bench.workload.GroupSweeper;
+import io.kopra.bench.workload.Homes;
 import io.kopra.bench.workload.RunContext;
 import io.kopra.bench.workload.Sites;
 import io.kopra.bench.workload.Traffic;
@@ -75,7 +76,7 @@ public final class BenchRunner {
                                 options.getGroupCount(kind),
                                 options.generatorIndex,
                                 options.generatorCount,
-                                siteNames.size()),
+                                Homes.createDistribution(siteNames, options.largeSite, options.largeSiteShare)),
                         new GroupSweeper(options.getLoadConcurrency(kind), listener, findings, () -> isStopRequested),
                         new Traffic(sites, recorder, findings, new Topology(roundTrips, 0)),
                         shardMap,

@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The workloads, with the defaults that let each finish in about a minute on two cores. */
 public enum WorkloadKind {
     MAIL(10_000, 1_000),
+    MAIL_BODIES(2_000, 500),
     MAIL_WRITE(10_000, 500),
     CALENDAR(1, 500),
     FANOUT(3_000, 1),

@@ -56,6 +56,7 @@ class BenchRunnerTest {
     @ParameterizedTest
     @CsvSource({
         "MAIL, --groups 120",
+        "MAIL_BODIES, --groups 120",
         "MAIL_WRITE, --groups 50 --rate 200",
         "CALENDAR, --form procedure",
         "CALENDAR, --form conditional",
@@ -164,6 +165,22 @@ class BenchRunnerTest {
                 }));
         assertThat(result.verification().problems())
                 .containsExactly("damaged-0: a message differs from what was delivered");
+    }
+
+    @Test
+    void detectsMissingBodyInRead() throws Exception {
+        BenchResult result =
+                runBenchmark(WorkloadKind.MAIL_BODIES, "--groups 1 --rate 200 --group-prefix missing-", second -> {
+                    if (second == Integer.MIN_VALUE) {
+                        alterGroup(
+                                "missing-0",
+                                transaction -> transaction
+                                        .scanRowsInReverse(KeyRanges.ALL_KEYS, 50)
+                                        .forEach(body -> transaction.deleteRow(Key.fromBytes(body.getKey()))));
+                    }
+                });
+        assertThat(result.verification().problems())
+                .anyMatch(problem -> problem.contains("is missing, but was not deleted"));
     }
 
     @Test

@@ -11,6 +11,7 @@ public enum Operation {
     FOLDER_COUNTS,
     CHANGES_SINCE,
     LIST_PAGE,
+    FETCH_BODY,
     READ_AND_COMMIT,
     BOOK,
     RESPONSE_COUNTS,

@@ -1,16 +1,16 @@
 package io.kopra.bench.workload;
 
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 
-/** What the generator knows of each of its groups, in 44 bytes a group and without an object for any. Thread-safe. */
+/** What the generator knows of each of its groups, in 48 bytes a group and without an object for any. Thread-safe. */
 @SuppressWarnings("EnumOrdinal") // Ordinals only index an array in memory.
 final class GroupLedger {
     private static final int FIELD_COUNT = Field.values().length;
     private static final int CONTENTION_WINDOW_MILLIS = 200;
 
     enum Field {
-        /** The highest position that any answer had. */
-        POSITION,
+
         /** The highest count of changes that any answer had. Unlike the position, it is the application's own data. */
         SEQUENCE,
         /** The count of changes that earlier runs left. */
@@ -30,10 +30,24 @@ final class GroupLedger {
     }
 
     private final AtomicIntegerArray values;
+    /** The highest position that any answer had. A position can exceed the range of an int. */
+    private final AtomicLongArray positions;
+
     private final long originNanos = System.nanoTime() - (CONTENTION_WINDOW_MILLIS + 1) * 1_000_000L;
 
     GroupLedger(int groupCount) {
         values = new AtomicIntegerArray(Math.multiplyExact(groupCount, FIELD_COUNT));
+        positions = new AtomicLongArray(groupCount);
+    }
+
+    long getPosition(int group) {
+        return positions.get(group);
+    }
+
+    void raisePosition(int group, long position) {
+        if (positions.get(group) < position) {
+            positions.accumulateAndGet(group, position, Math::max);
+        }
     }
 
     int getValue(int group, Field field) {
@@ -50,6 +64,11 @@ final class GroupLedger {
         if (values.get(index) < candidate) {
             values.accumulateAndGet(index, (int) candidate, Math::max);
         }
+    }
+
+    /** Returns false if this run or an earlier one may have deleted the delivered message {@code uid}. */
+    boolean mustContainMessage(int group, int uid) {
+        return uid > Math.max(getValue(group, Field.DELETED_UID), getValue(group, Field.BASE_SEQUENCE));
     }
 
     /** Notes a write's arrival. Returns whether it is within 200 ms of the previous one. */

@@ -7,24 +7,33 @@ import java.util.random.RandomGenerator;
  * The groups of one generator: a range of the run's group numbers. A group's id, home and popularity depend only on its
  * number, so that a later run can divide the same groups differently. Methods take the index within the range.
  */
-public record GroupSet(String prefix, int firstNumber, int count, int siteCount) {
+public record GroupSet(String prefix, int firstNumber, int count, Homes homes) {
     private static final int GROUPS_PER_BUSY_GROUP = 100;
 
+    /** Creates a set whose homes are spread evenly over {@code siteCount} sites. */
+    GroupSet(String prefix, int firstNumber, int count, int siteCount) {
+        this(prefix, firstNumber, count, new Homes.Even(siteCount));
+    }
+
     public static GroupSet createShare(
-            String prefix, int totalCount, int generatorIndex, int generatorCount, int siteCount) {
+            String prefix, int totalCount, int generatorIndex, int generatorCount, Homes homes) {
         int firstNumber = (int) ((long) totalCount * generatorIndex / generatorCount);
         int endNumber = (int) ((long) totalCount * (generatorIndex + 1) / generatorCount);
-        return new GroupSet(prefix, firstNumber, endNumber - firstNumber, siteCount);
+        return new GroupSet(prefix, firstNumber, endNumber - firstNumber, homes);
     }
 
     String formatId(int group) {
         return prefix + (firstNumber + group);
     }
 
-    /** Spreads both all groups and the busy ones evenly over the sites. */
+    int siteCount() {
+        return homes.siteCount();
+    }
+
+    /** The busy groups have the same distribution of homes as all groups. */
     int getHome(int group) {
         int number = firstNumber + group;
-        return (number + number / GROUPS_PER_BUSY_GROUP) % siteCount;
+        return homes.getHome(number + number / GROUPS_PER_BUSY_GROUP);
     }
 
     boolean isBusy(int group) {

@@ -1,8 +1,10 @@
 package io.kopra.bench.workload;
 
-import static io.kopra.bench.workload.GroupLedger.Field.POSITION;
+import static io.kopra.bench.workload.GroupLedger.Field.DELETED_UID;
+import static io.kopra.bench.workload.GroupLedger.Field.LAST_UID;
 import static io.kopra.bench.workload.GroupLedger.Field.SEQUENCE;
 
+import com.google.protobuf.ByteString;
 import io.kopra.bench.measure.Arrival;
 import io.kopra.bench.measure.BudgetClass;
 import io.kopra.bench.measure.Operation;
@@ -20,13 +22,17 @@ final class MailReads {
     private static final double REMOTE_FRACTION = 0.05;
     private static final int MAX_CHANGE_COUNT = 10;
     private static final int PAGE_MESSAGE_COUNT = 50;
+    private static final int RECENT_MESSAGE_COUNT = 10;
+    private static final double RECENT_BODY_FRACTION = 0.8;
 
+    private final MailVariant variant;
     private final GroupSet groups;
     private final Traffic traffic;
     private final GroupLedger ledger;
     private final RandomGenerator random;
 
-    MailReads(RunContext context, GroupLedger ledger, RandomGenerator random) {
+    MailReads(RunContext context, MailVariant variant, GroupLedger ledger, RandomGenerator random) {
+        this.variant = variant;
         this.groups = context.groups();
         this.traffic = context.traffic();
         this.ledger = ledger;
@@ -34,10 +40,7 @@ final class MailReads {
     }
 
     void startRead(int group, long arrivalNanos) {
-        int percentile = random.nextInt(100);
-        Operation operation = percentile < 50
-                ? Operation.FOLDER_COUNTS
-                : percentile < 85 ? Operation.CHANGES_SINCE : Operation.LIST_PAGE;
+        Operation operation = chooseOperation();
         int home = groups.getHome(group);
         int leader = traffic.getLeader(home);
         int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
@@ -62,6 +65,11 @@ final class MailReads {
                         client.readChanges(groupId, afterSequence, MAX_CHANGE_COUNT),
                         result -> check.checkChanges(result, afterSequence));
             }
+            case FETCH_BODY -> {
+                int uid = chooseUid(group);
+                traffic.trackRead(
+                        arrival, groupId, client.readBody(groupId, uid), result -> check.checkBody(result, uid));
+            }
             default ->
                 traffic.trackRead(
                         arrival,
@@ -71,17 +79,35 @@ final class MailReads {
         }
     }
 
+    private Operation chooseOperation() {
+        if (variant.bodyReadFraction > 0 && random.nextDouble() < variant.bodyReadFraction) {
+            return Operation.FETCH_BODY;
+        }
+        int percentile = random.nextInt(100);
+        return percentile < 50
+                ? Operation.FOLDER_COUNTS
+                : percentile < 85 ? Operation.CHANGES_SINCE : Operation.LIST_PAGE;
+    }
+
+    /** Returns the UID of a stored message, or the last UID if the mailbox is empty. */
+    private int chooseUid(int group) {
+        int lastUid = ledger.getValue(group, LAST_UID);
+        int messageCount = Math.max(1, lastUid - ledger.getValue(group, DELETED_UID));
+        boolean isRecent = random.nextDouble() < RECENT_BODY_FRACTION;
+        return lastUid - random.nextInt(isRecent ? Math.min(RECENT_MESSAGE_COUNT, messageCount) : messageCount);
+    }
+
     /** Compares a read with what the group had answered, to any site, before the read began. */
     private final class ReadCheck {
         private final int group;
         private final String groupId;
-        private final int minPosition;
+        private final long minPosition;
         private final int minSequence;
 
         ReadCheck(int group, String groupId) {
             this.group = group;
             this.groupId = groupId;
-            this.minPosition = ledger.getValue(group, POSITION);
+            this.minPosition = ledger.getPosition(group);
             this.minSequence = ledger.getValue(group, SEQUENCE);
         }
 
@@ -112,9 +138,22 @@ final class MailReads {
             }
         }
 
+        void checkBody(ReadResult<ByteString> result, int uid) {
+            checkPosition(result.position());
+            ByteString body = result.value();
+            if (body.isEmpty()) {
+                if (ledger.mustContainMessage(group, uid)) {
+                    traffic.getFindings().reportViolation(groupId, "message %d is missing, but was not deleted", uid);
+                }
+            } else if (!body.equals(variant.recreateMail(body).getBody())) {
+                traffic.getFindings()
+                        .reportViolation(groupId, "the body of message %d differs from what was delivered", uid);
+            }
+        }
+
         private void checkPosition(long position) {
             traffic.checkNotStale(groupId, "the position", position, minPosition);
-            ledger.raiseValue(group, POSITION, position);
+            ledger.raisePosition(group, position);
         }
 
         private void checkSequence(long sequence) {

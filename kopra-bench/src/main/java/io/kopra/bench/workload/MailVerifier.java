@@ -23,11 +23,13 @@ final class MailVerifier {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final RunContext context;
+    private final MailVariant variant;
     private final GroupLedger ledger;
     private final Findings findings;
     private final DeliveryWait deliveryWait;
 
-    MailVerifier(RunContext context, GroupLedger ledger) {
+    MailVerifier(RunContext context, MailVariant variant, GroupLedger ledger) {
+        this.variant = variant;
         this.context = context;
         this.ledger = ledger;
         this.findings = context.traffic().getFindings();
@@ -58,7 +60,7 @@ final class MailVerifier {
                 context.getSites().getBlockingClient(site),
                 groupId,
                 rows -> new AccountRecount(rows, mail -> {
-                    if (!Payloads.isIntact(mail)) {
+                    if (!mail.equals(variant.recreateMail(mail.getBody()))) {
                         findings.reportViolation(groupId, "a message differs from what was delivered");
                     }
                 }));

@@ -4,7 +4,6 @@ import static io.kopra.bench.workload.GroupLedger.Field.BASE_SEQUENCE;
 import static io.kopra.bench.workload.GroupLedger.Field.DELETED_UID;
 import static io.kopra.bench.workload.GroupLedger.Field.DELIVERY_COUNT;
 import static io.kopra.bench.workload.GroupLedger.Field.LAST_UID;
-import static io.kopra.bench.workload.GroupLedger.Field.POSITION;
 import static io.kopra.bench.workload.GroupLedger.Field.SEQUENCE;
 
 import io.kopra.api.KopraException;
@@ -14,6 +13,7 @@ import io.kopra.mail.MailClient;
 import io.kopra.mail.proto.Account;
 import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.FolderCounts;
+import io.kopra.mail.proto.Mail;
 import io.kopra.mail.proto.MailBatch;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,17 +27,19 @@ final class MailWorkload implements Workload {
     private static final double WRITE_FRACTION = 0.2;
     private static final double LOG_SIZE_DEVIATION = 0.6;
     private static final int MIN_BUSY_MESSAGE_COUNT = 50;
-    private static final int MAX_MESSAGES_PER_IMPORT = 256;
+    private static final int IMPORT_BATCH_BYTES = 256 << 10;
 
     /** A prime above every group count, so that a cycle visits each group once. */
     private static final long CYCLE_STRIDE = 2_654_435_761L;
 
     private final RunContext context;
+    private final MailVariant variant;
     private final GroupSet groups;
     private final GroupLedger ledger;
     private final AtomicInteger cycleGroup = new AtomicInteger();
 
-    MailWorkload(RunContext context) {
+    MailWorkload(RunContext context, MailVariant variant) {
+        this.variant = variant;
         this.context = context;
         this.groups = context.groups();
         this.ledger = new GroupLedger(groups.count());
@@ -60,8 +62,8 @@ final class MailWorkload implements Workload {
     @Override
     public LongConsumer createSource(RandomGenerator random, double ratePerSecond) {
         BurstyChooser chooser = new BurstyChooser(groups, random, ratePerSecond);
-        MailWrites writes = new MailWrites(context, ledger, random);
-        MailReads reads = new MailReads(context, ledger, random);
+        MailWrites writes = new MailWrites(context, variant, ledger, random);
+        MailReads reads = new MailReads(context, variant, ledger, random);
         return arrivalNanos -> {
             if (random.nextDouble() < WRITE_FRACTION) {
                 writes.startWrite(
@@ -81,7 +83,7 @@ final class MailWorkload implements Workload {
 
     @Override
     public void verifyGroups() throws InterruptedException {
-        context.sweeper().verifyGroups(groups::formatId, new MailVerifier(context, ledger)::verifyMailbox);
+        context.sweeper().verifyGroups(groups::formatId, new MailVerifier(context, variant, ledger)::verifyMailbox);
     }
 
     static int drawMessageCount(int medianCount, boolean isBusy, RandomGenerator random) {
@@ -94,8 +96,10 @@ final class MailWorkload implements Workload {
         int messageCount = drawMessageCount(context.options().medianMessageCount, groups.isBusy(group), random);
         for (int loadedCount = 0; loadedCount < messageCount; ) {
             MailBatch.Builder batch = MailBatch.newBuilder();
-            for (; loadedCount < messageCount && batch.getMailsCount() < MAX_MESSAGES_PER_IMPORT; loadedCount++) {
-                batch.addMails(Payloads.createMail(random.nextLong()));
+            for (int batchBytes = 0; loadedCount < messageCount && batchBytes < IMPORT_BATCH_BYTES; loadedCount++) {
+                Mail mail = variant.createMail(random.nextLong());
+                batch.addMails(mail);
+                batchBytes += mail.getBody().size();
             }
             int expectedSequence = loadedCount;
             // A retry of the whole mailbox would import the earlier batches twice.
@@ -109,7 +113,7 @@ final class MailWorkload implements Workload {
     private void importMessages(MailClient client, int group, MailBatch batch, int expectedSequence) {
         TransactionResult<Change> result = client.runAction(groups.formatId(group), Actions.IMPORT_MESSAGES, batch)
                 .join();
-        ledger.raiseValue(group, POSITION, result.outcome().requireCommitted().position());
+        ledger.raisePosition(group, result.outcome().requireCommitted().position());
         if (Objects.requireNonNull(result.value()).getSequence() != expectedSequence) {
             throw RunContext.createExistingGroupException(groups.formatId(group));
         }

@@ -1,12 +1,10 @@
 package io.kopra.bench.workload;
 
-import static io.kopra.bench.workload.GroupLedger.Field.BASE_SEQUENCE;
 import static io.kopra.bench.workload.GroupLedger.Field.CHANGE_CHECKSUM;
 import static io.kopra.bench.workload.GroupLedger.Field.CHANGE_COUNT;
 import static io.kopra.bench.workload.GroupLedger.Field.DELETED_UID;
 import static io.kopra.bench.workload.GroupLedger.Field.DELIVERY_COUNT;
 import static io.kopra.bench.workload.GroupLedger.Field.LAST_UID;
-import static io.kopra.bench.workload.GroupLedger.Field.POSITION;
 import static io.kopra.bench.workload.GroupLedger.Field.SEQUENCE;
 import static io.kopra.bench.workload.GroupLedger.Field.UNKNOWN_CHANGE_COUNT;
 import static io.kopra.bench.workload.GroupLedger.Field.UNKNOWN_DELIVERY_COUNT;
@@ -36,12 +34,14 @@ final class MailWrites {
     private static final int MAX_ITEM_ID = 100;
     private static final int ALL_FLAGS = Mailbox.FLAG_SEEN | Mailbox.FLAG_ANSWERED | Mailbox.FLAG_STARRED;
 
+    private final MailVariant variant;
     private final GroupSet groups;
     private final Traffic traffic;
     private final GroupLedger ledger;
     private final RandomGenerator random;
 
-    MailWrites(RunContext context, GroupLedger ledger, RandomGenerator random) {
+    MailWrites(RunContext context, MailVariant variant, GroupLedger ledger, RandomGenerator random) {
+        this.variant = variant;
         this.groups = context.groups();
         this.traffic = context.traffic();
         this.ledger = ledger;
@@ -55,7 +55,7 @@ final class MailWrites {
         int percentile = random.nextInt(100);
         // An empty mailbox gets a delivery, because an action on a missing message would write nothing.
         if (percentile < 35 || (percentile < 90 && deletedUid >= lastUid)) {
-            write.runAction(Operation.DELIVER, Actions.DELIVER_MESSAGE, Payloads.createMail(random.nextLong()));
+            write.runAction(Operation.DELIVER, Actions.DELIVER_MESSAGE, variant.createMail(random.nextLong()));
         } else if (percentile < 65) {
             write.uid = random.nextInt(deletedUid, lastUid) + 1;
             write.runAction(
@@ -85,7 +85,7 @@ final class MailWrites {
             write.receiver = random.nextInt(groups.count());
             SendRequest request = SendRequest.newBuilder()
                     .addReceiverIds(groups.formatId(write.receiver))
-                    .setMail(Payloads.createMail(random.nextLong()))
+                    .setMail(variant.createMail(random.nextLong()))
                     .build();
             write.runAction(Operation.SEND, Actions.SEND_MESSAGE, request);
         } else if (random.nextBoolean()) {
@@ -160,10 +160,9 @@ final class MailWrites {
 
         @Override
         public boolean handleCommit(long position, Change change) {
-            ledger.raiseValue(group, POSITION, position);
+            ledger.raisePosition(group, position);
             if (change.getKind() == Kind.NONE) {
-                // An earlier run may have left a gap in the UIDs.
-                if (uid > Math.max(ledger.getValue(group, DELETED_UID), ledger.getValue(group, BASE_SEQUENCE))) {
+                if (ledger.mustContainMessage(group, uid)) {
                     traffic.getFindings().reportViolation(groupId, "message %d is missing, but was not deleted", uid);
                 }
                 return false;

@@ -18,9 +18,17 @@ public final class Payloads {
 
     /** Returns a message whose body is 512 random bytes twice, and so compresses 2:1 at best. */
     static Mail createMail(long seed) {
-        byte[] body = new byte[MESSAGE_BYTES];
-        fillRandomly(body, MESSAGE_BYTES / 2, seed);
-        System.arraycopy(body, 0, body, MESSAGE_BYTES / 2, MESSAGE_BYTES / 2);
+        return createMail(seed, MESSAGE_BYTES);
+    }
+
+    /** Returns a message of {@code bodyBytes}, a multiple of 16. The second half of each 1 KiB block repeats the first. */
+    static Mail createMail(long seed, int bodyBytes) {
+        byte[] body = new byte[bodyBytes];
+        fillRandomly(body, bodyBytes <= MESSAGE_BYTES ? bodyBytes / 2 : bodyBytes, seed);
+        for (int offset = 0; offset < bodyBytes; offset += MESSAGE_BYTES) {
+            int halfBlockBytes = Math.min(MESSAGE_BYTES, bodyBytes - offset) / 2;
+            System.arraycopy(body, offset, body, offset + halfBlockBytes, halfBlockBytes);
+        }
         Envelope.Builder envelope = Envelope.newBuilder()
                 .setSender(HexFormat.of().formatHex(body, 8, 12) + "@example.com")
                 .setSubject(HexFormat.of().formatHex(body, 12, 26))
@@ -29,10 +37,6 @@ public final class Payloads {
                 .setEnvelope(envelope)
                 .setBody(UnsafeByteOperations.unsafeWrap(body))
                 .build();
-    }
-
-    static boolean isIntact(Mail mail) {
-        return mail.getBody().size() == MESSAGE_BYTES && mail.equals(createMail(readLong(mail.getBody(), 0)));
     }
 
     /** Returns {@code seed}, followed by incompressible bytes up to {@code byteCount}, a multiple of 8. */

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 public interface Workload {
     static Workload createWorkload(WorkloadKind kind, RunContext context) {
         return switch (kind) {
-            case MAIL, OUTAGE -> new MailWorkload(context);
+            case MAIL, OUTAGE -> new MailWorkload(context, MailVariant.STANDARD);
+            case MAIL_BODIES -> new MailWorkload(context, MailVariant.BODIES);
             case MAIL_WRITE -> new MailWriteWorkload(context);
             case CALENDAR -> new CalendarWorkload(context);
             case FANOUT -> new FanoutWorkload(context);

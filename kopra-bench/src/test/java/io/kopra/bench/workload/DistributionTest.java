@@ -1,6 +1,7 @@
 package io.kopra.bench.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class DistributionTest {
     private final SplittableRandom random = new SplittableRandom(1);
-    private final GroupSet groups = GroupSet.createShare("g", 300_010, 1, 3, 5);
+    private final GroupSet groups = GroupSet.createShare("g", 300_010, 1, 3, new Homes.Even(5));
 
     @Test
     void sendsThirtyPercentToBusyGroupsAtAllHomes() {
@@ -40,9 +41,34 @@ class DistributionTest {
     }
 
     @Test
+    void givesTheLargeSiteItsShareOfAllGroupsAndOfBusyGroups() {
+        GroupSet unevenGroups = GroupSet.createShare("g", 1_000_000, 0, 1, new Homes.Uneven(5, 2, 0.31));
+        for (int stride : new int[] {1, 100}) {
+            int[] groupCounts = new int[5];
+            IntStream.range(0, 10_000).forEach(index -> groupCounts[unevenGroups.getHome(index * stride)]++);
+            for (int site = 0; site < 5; site++) {
+                assertThat(groupCounts[site]).isCloseTo(site == 2 ? 3_100 : 1_725, within(150));
+            }
+        }
+    }
+
+    @Test
+    void drawsBodySizesWithMedianOf4KiBAndMeanOf40KiB() {
+        int[] sizes = random.longs(50_001)
+                .mapToInt(seed -> MailVariant.BODIES.createMail(seed).getBody().size())
+                .sorted()
+                .toArray();
+        assertThat(sizes[25_000]).isBetween(3_900, 4_300);
+        assertThat(IntStream.of(sizes).average().orElseThrow()).isBetween(39_000.0, 43_000.0);
+    }
+
+    @Test
     void limitsCompressibility() throws IOException {
         assertThat(computeCompressionRatio(
                         () -> Payloads.createMail(random.nextLong()).getBody()))
+                .isBetween(1.8, 2.0);
+        assertThat(computeCompressionRatio(
+                        () -> MailVariant.BODIES.createMail(random.nextLong()).getBody()))
                 .isBetween(1.8, 2.0);
         assertThat(computeCompressionRatio(() -> Payloads.createRandomRow(random.nextLong(), 64)))
                 .isLessThanOrEqualTo(1.0);

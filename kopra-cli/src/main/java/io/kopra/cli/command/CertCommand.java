@@ -1,5 +1,6 @@
 package io.kopra.cli.command;
 
+import com.google.common.base.Strings;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.cli.framework.CommandResult;
@@ -118,13 +119,13 @@ public final class CertCommand {
         @Option(
                 names = "--group-prefix",
                 paramLabel = "PREFIX",
-                description = "Allow only group ids that start with this.")
-        String groupPrefix = "";
+                description = "Allow only the group PREFIX and those under PREFIX/. A PREFIX that ends with punctuation," + " such as mail/ or app:, allows every id that starts with it. Default: all groups.") @Nullable String groupPrefix;
 
         @Override
         TlsFiles writeCertificate() throws IOException {
-            return CertificateAuthority.loadAuthority(directory)
-                    .issueClientCertificate(name, groupPrefix, getValidity(name));
+            // An unset shell variable must not grant access to all groups.
+checkArgument(!"".equals(groupPrefix), "--group-prefix is empty. Omit the option to allow all groups");
+return CertificateAuthority.loadAuthority(directory).issueClientCertificate(name, Strings.nullToEmpty(groupPrefix), getValidity(name));
         }
     }
 

@@ -42,6 +42,7 @@ final class ActionExecutor {
     ByteString executeMessage(QueueMessage message, String groupId, Authority authority, EntryBuilder entry) {
         // An earlier release or a restore may have queued the message.
         Authorities.checkWritable(groupId);
+        Authorities.checkAccess(authority, groupId);
         return switch (message.getActionCase()) {
             case PROCEDURE_CALL -> callProcedure(message.getProcedureCall(), groupId, authority, entry);
             case CONDITIONAL_WRITE -> executeConditionalWrite(message.getConditionalWrite(), groupId, authority, entry);
@@ -89,7 +90,7 @@ final class ActionExecutor {
             return ByteString.EMPTY;
         }
         StoredDeadLetter deadLetter = Inbox.decodeDeadLetter(encodedLetter, entry);
-        Authority authority = Authorities.intersectAuthorities(callerAuthority, deadLetter.getAuthority());
+        Authority authority = Authorities.intersectAuthorities(callerAuthority, deadLetter.getAuthority(), groupId);
         return executeMessage(deadLetter.getDeadLetter().getMessage(), groupId, authority, entry);
     }
 

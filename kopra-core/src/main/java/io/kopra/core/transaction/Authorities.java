@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import com.google.common.base.CharMatcher;
 import io.kopra.api.KopraException;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.ErrorCode;
@@ -8,7 +9,10 @@ import io.kopra.core.proto.Call;
 
 /** The groups that a caller may use, directly or through a chain of queued messages. */
 public final class Authorities {
-    private Authorities() {}
+    private static final char DEFAULT_SEPARATOR = '/';
+    private static final CharMatcher SEPARATORS = CharMatcher.ascii().and(CharMatcher.forPredicate(Character::isLetterOrDigit).negate()).precomputed();
+
+private Authorities() {}
 
     public static Authority getAuthority(Call call) {
         return Authority.newBuilder()
@@ -18,17 +22,26 @@ public final class Authorities {
     }
 
     public static boolean hasAccess(Authority authority, String groupId) {
-        return groupId.startsWith(authority.getGroupPrefix())
-                && (authority.getIsPrivileged() || !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX));
+        return matchesPrefix(groupId, authority.getGroupPrefix()) && (authority.getIsPrivileged() || !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX));
     }
 
-    /** Throws {@code PERMISSION_DENIED} unless {@code authority} may use the group. */
+    /**
+     * Returns whether {@code groupId} starts with {@code prefix}, and the match ends at a separator or at the end of the id.
+     * Only a slash may follow the prefix, because other punctuation occurs inside names: {@code ann} must not match
+     * {@code ann.lee/inbox}.
+     */
+    private static boolean matchesPrefix(String groupId, String prefix) {
+        int length = prefix.length();
+        return length == 0 || (groupId.startsWith(prefix) && (groupId.length() == length
+            || groupId.charAt(length) == DEFAULT_SEPARATOR || SEPARATORS.matches(prefix.charAt(length - 1))));
+    }
+
+/** Throws {@code PERMISSION_DENIED} unless {@code authority} may use the group. */
     public static void checkAccess(Authority authority, String groupId) {
         if (!hasAccess(authority, groupId)) {
             throw new KopraException(
                     ErrorCode.PERMISSION_DENIED,
-                    groupId.startsWith(authority.getGroupPrefix())
-                            ? "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX)
+                    matchesPrefix(groupId, authority.getGroupPrefix()) ? "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX)
                             : "Group '%s' is outside the caller's prefix '%s'"
                                     .formatted(groupId, authority.getGroupPrefix()));
         }
@@ -44,8 +57,10 @@ public final class Authorities {
         }
     }
 
-    /** Returns what both may do. Both have access to one group, so the shorter prefix starts the longer. */
-    static Authority intersectAuthorities(Authority first, Authority second) {
+    /** Returns what both may do. Both must have access to {@code groupId}, so the shorter prefix matches all that the longer does. */
+static Authority intersectAuthorities(Authority first, Authority second, String groupId) {
+checkAccess(first, groupId);
+checkAccess(second, groupId);
         boolean isFirstNarrower =
                 first.getGroupPrefix().length() > second.getGroupPrefix().length();
         return Authority.newBuilder()

@@ -143,7 +143,7 @@ public final class CertificateAuthority {
         return issueCertificate(name, Identity.ADMIN, List.of(), validity);
     }
 
-    /** Issues a certificate for the groups whose id starts with {@code groupPrefix}, which may be empty. */
+    /** Issues a certificate for the groups whose id matches {@code groupPrefix}, which may be empty. */
     public TlsFiles issueClientCertificate(String name, String groupPrefix, Duration validity) throws IOException {
         return issueCertificate(name, new Identity(Role.CLIENT, groupPrefix), List.of(), validity);
     }

@@ -13,7 +13,7 @@ import java.util.List;
  * What the holder of a certificate may do. A certificate states it in exactly one subject alternative name of type URI:
  * {@code kopra://node}, {@code kopra://admin}, {@code kopra://client} or {@code kopra://client/PREFIX}.
  *
- * @param groupPrefix the holder may use only groups whose id starts with this; empty unless the role is CLIENT
+ * @param groupPrefix the holder may use only groups whose id matches this up to a separator; empty unless the role is CLIENT
  */
 public record Identity(Role role, String groupPrefix) {
     /** Each role has the permissions of the roles before it. */

@@ -44,12 +44,20 @@ import java.util.Set;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the classes of procedure jars, with calls of {@link CancellationChecks} at loops, array allocations and exits. */
+/**
+ * Loads the classes of procedure jars, with calls of {@link CancellationChecks} at loops, array allocations and exits.
+ * Classes and resources load child-first, except those of the JDK and of {@link #SHARED_PREFIXES}.
+ */
 final class InstrumentingClassLoader extends URLClassLoader {
     private static final ClassDesc CHECKPOINTS = ClassDesc.of(CancellationChecks.class.getName());
     private static final Set<String> EXIT_METHODS =
             Set.of("Ljava/lang/System;exit", "Ljava/lang/Runtime;exit", "Ljava/lang/Runtime;halt");
     private static final String EXIT_REPLACEMENT = "refuseExit";
+private static final String SERVICES_DIRECTORY = "META-INF/services/";
+
+/** The resource names of the types that the node and a procedure exchange, which both must get from one loader. */
+private static final List<String> SHARED_PREFIXES = List.of("io/kopra/api/", "com/google/protobuf/", getResourceName(CancellationChecks.class.getName()));
+
 
     /**
      * The inserted code changes no stack map frame, so the original frames are kept. Computing them would need every class
@@ -61,6 +69,41 @@ final class InstrumentingClassLoader extends URLClassLoader {
     InstrumentingClassLoader(List<URL> jars, ClassLoader parent) {
         super(jars.toArray(URL[]::new), parent);
     }
+
+@Override
+protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+  synchronized (getClassLoadingLock(name)) {
+    Class<?> loadedClass = findLoadedClass(name);
+    if (loadedClass != null) { return loadedClass; }
+    return overridesParent(getResourceName(name)) ? findClass(name) : super.loadClass(name, resolve);
+  }
+}
+
+@Override
+public @Nullable URL getResource(String name) {
+  return overridesParent(name) ? findResource(name) : super.getResource(name);
+}
+
+@Override
+public Enumeration<URL> getResources(String name) throws IOException {
+  if (name.startsWith(SERVICES_DIRECTORY) && overridesParent(getResourceName(name.substring(SERVICES_DIRECTORY.length())))) {
+    // The parent's providers implement the parent's copy of the service type, so ServiceLoader would throw.
+    return findResources(name);
+  }
+  if (!overridesParent(name)) { return super.getResources(name); }
+  List<URL> urls = Collections.list(findResources(name));
+  urls.addAll(Collections.list(getParent().getResources(name)));
+  return Collections.enumeration(urls);
+}
+
+private boolean overridesParent(String resourceName) {
+  return SHARED_PREFIXES.stream().noneMatch(resourceName::startsWith) && findResource(resourceName) != null
+     && getPlatformClassLoader().getResource(resourceName) == null;
+}
+
+private static String getResourceName(String className) {
+  return className.replace('.', '/') + ".class";
+}
 
     @Override
     public @Nullable URL findResource(String name) {
@@ -84,13 +127,16 @@ final class InstrumentingClassLoader extends URLClassLoader {
 
     @Override
     protected Class<?> findClass(String name) throws ClassNotFoundException {
-        URL url = findResource(name.replace('.', '/') + ".class");
+        URL url = findResource(getResourceName(name));
         if (url == null) {
             throw new ClassNotFoundException(name);
         }
         try {
             byte[] bytes = instrumentClass(Resources.toByteArray(url));
-            JarURLConnection jar = (JarURLConnection) url.openConnection();
+            if (!(url.openConnection() instanceof JarURLConnection jar)) {
+// A directory has no manifest.
+return defineClass(name, bytes, 0, bytes.length);
+}
             String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
             Manifest manifest = jar.getManifest();
             if (manifest != null && getDefinedPackage(packageName) == null) {

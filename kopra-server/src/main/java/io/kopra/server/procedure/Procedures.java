@@ -1,5 +1,7 @@
 package io.kopra.server.procedure;
 
+import io.kopra.api.Transaction;
+import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
@@ -77,7 +79,8 @@ public final class Procedures implements Closeable {
         }
         ClassLoader loader = new InstrumentingClassLoader(urls, Procedures.class.getClassLoader());
         Map<String, Procedure> procedures = new TreeMap<>();
-        try {
+ClassLoader previousLoader = replaceContextLoader(loader);
+try {
             for (Procedure procedure : ServiceLoader.load(Procedure.class, loader)) {
                 Procedure previous = procedures.put(procedure.getName(), procedure);
                 if (previous != null) {
@@ -90,8 +93,18 @@ public final class Procedures implements Closeable {
             }
         } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
             String cause = e.getCause() == null ? "" : ": " + e.getCause();
-            throw new IOException("Cannot load a procedure: " + e + cause, e);
-        }
-        return procedures;
-    }
+            throw new IOException("Cannot load a procedure: " + e + cause, e); } finally { replaceContextLoader(previousLoader); }
+return procedures; }
+
+/** Runs {@code procedure} with its own context class loader, through which libraries find their services and resources. */
+static ByteString executeProcedure(Procedure procedure, Transaction transaction, ByteString argument) {
+ClassLoader previousLoader = replaceContextLoader(procedure.getClass().getClassLoader());
+try { return procedure.execute(transaction, argument); } finally { replaceContextLoader(previousLoader); }
+}
+
+private static ClassLoader replaceContextLoader(ClassLoader loader) {
+ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
+Thread.currentThread().setContextClassLoader(loader);
+return previousLoader;
+}
 }

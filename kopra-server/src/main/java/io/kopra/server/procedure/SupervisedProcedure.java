@@ -92,7 +92,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
                 return isolatedRunner.runProcedure(
                         getName(), call, argument, control::reserveWriteBytes, this::recordFault);
             }
-            return delegate.execute(call, argument);
+            return Procedures.executeProcedure(delegate, call, argument);
         } finally {
             callPermits.release();
             call.finishCall();

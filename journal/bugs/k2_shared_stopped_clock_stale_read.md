@@ -26,6 +26,10 @@ on the reader's. The forwarder's interval lies within the client's, so this cost
 `trust_local_clocks: true` restores the old rule. `kopra cluster` writes it into a new node's configuration: its sites share one machine, so no pause stops one
 site alone, and the fault campaigns must exercise leases.
 
+That default was withdrawn in 0.6.0. The reproduction still failed on an unmodified local cluster, and a node file copied from one carried the key into a deployment.
+`cluster start` now writes the key only with `--trust-local-clocks`, which the demo and the campaigns set. `LocalClockTrust` refuses the key unless every member's address and dial address
+is on loopback. For a member that is added later, the node stops trusting and reports a problem; halting instead would stop every node at once.
+
 | Rejected | Why |
 |---|---|
 | Also check the wall clock | It fixes only the variant in which that clock is corrected before the first read |

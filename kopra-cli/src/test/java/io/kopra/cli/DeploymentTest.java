@@ -95,8 +95,10 @@ class DeploymentTest {
         startNodes("a1", "b1", "c1");
         client.runJson("init", "--shards", 16).requireSuccess();
         Cli cert = Cli.createWithArguments("--directory", directory.resolve("certificates"));
-        assertThat(cert.runJson("cert", "create-client", "app", "--group-prefix", "").toString()).contains("--group-prefix is empty");
-cert.runJson("cert", "create-client", "app", "--group-prefix", "app/").requireSuccess();
+        assertThat(cert.runJson("cert", "create-client", "app", "--group-prefix", "")
+                        .toString())
+                .contains("--group-prefix is empty");
+        cert.runJson("cert", "create-client", "app", "--group-prefix", "app/").requireSuccess();
         cert.runJson("cert", "renew", "app", "--days", 2).requireSuccess();
         cert.runJson("cert", "create-ca").requireError(1, "IO_ERROR", "ca.key");
         Path configFile = Files.writeString(

@@ -37,6 +37,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -60,6 +61,7 @@ final class NodeInstance {
     private final Consumer<Throwable> failureHandler;
     private final NodeMonitor monitor;
     private final TrafficCounters traffic = new TrafficCounters();
+    private final LocalClockTrust localClockTrust;
     private final Reactor reactor;
     private final PeerNetwork network;
     private final DiskStorage storage;
@@ -92,6 +94,7 @@ final class NodeInstance {
         this.resources = resources;
         this.failureHandler = failureHandler;
         monitor = resources.getMonitor();
+        localClockTrust = new LocalClockTrust(config);
         this.reactor = reactor;
         NodeTls tls = resources.getTls();
         PeerDialer dialer =
@@ -108,6 +111,10 @@ final class NodeInstance {
             node = recoverNode(config);
             publishRouting();
             checkAddress(config);
+            Optional<String> clockProblem = localClockTrust.findProblem();
+            if (clockProblem.isPresent()) {
+                throw new IOException(clockProblem.get());
+            }
             requests =
                     new RequestQueue(reactor, node, resources.getRequestMetrics(), () -> RequestQueue.MAX_QUEUED_NANOS);
             rpcServer = new RpcServer(
@@ -200,7 +207,7 @@ final class NodeInstance {
                         () -> monitor.getStatus().getState() == NodeState.RUNNING,
                         monitor::getRedirect,
                         Intervals.fromTiming(config.protocol().timing()),
-                        config.protocol().trustsLocalClocks(),
+                        localClockTrust::isTrusted,
                         node::closeConnection),
                 new AdminService(
                         reactor,
@@ -261,16 +268,26 @@ final class NodeInstance {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // Runs in each iteration, and equals() would compare every shard.
     private void publishRouting() {
         monitor.publishRedirect(node.getRedirect());
-        monitor.publishShardMap(Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance()));
+        ShardMap shardMap = Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance());
+        if (shardMap != monitor.getShardMap()) {
+            localClockTrust.checkMembers(shardMap);
+            monitor.publishShardMap(shardMap);
+        }
     }
 
     private NodeStatus.Builder readStatus() {
         return node.getStatus().toBuilder()
+                .addAllProblems(listProblems())
                 .putAllCounters(traffic.getTotals())
                 .putCounters("loop_iterations", reactor.getIterationCount())
                 .putCounters("loop_delays", reactor.getDelayCount());
+    }
+
+    private List<String> listProblems() {
+        return localClockTrust.findProblem().stream().toList();
     }
 
     /** Metrics leave these out: the JVM's own meters have them, and the heap sizes are not totals. */

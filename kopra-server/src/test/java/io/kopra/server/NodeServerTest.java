@@ -137,6 +137,17 @@ class NodeServerTest {
     }
 
     @Test
+    void refusesToTrustLocalClocksOutsideLoopback() {
+        assertStartError(
+                NodeConfig.newBuilder("a1", "a1.invalid:7400", directory.resolve("a1"))
+                        .setListenAddress(Fixtures.findFreeAddress())
+                        .setUsesDirectIo(false)
+                        .setTrustsLocalClocks(true)
+                        .build(),
+                "trust_local_clocks is refused");
+    }
+
+    @Test
     void setsDamagedDataAsideAndStartsEmpty() throws Exception {
         NodeConfig config = createStoppedNode();
         try (Stream<Path> files = Files.walk(config.storage().dataDirectory())) {

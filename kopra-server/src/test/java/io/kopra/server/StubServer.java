@@ -112,7 +112,7 @@ public final class StubServer implements AutoCloseable {
                 () -> isRunning,
                 Redirect::getDefaultInstance,
                 Intervals.fromTiming(Timing.DEFAULT),
-                false,
+                () -> false,
                 closedConnectionIds::add);
         AdminGrpc.AdminImplBase admin = new AdminGrpc.AdminImplBase() {
             @Override

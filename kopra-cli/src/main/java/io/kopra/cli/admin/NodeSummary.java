@@ -72,6 +72,7 @@ public record NodeSummary(
             if (status.getIsDiskFull()) {
                 problems.add("disk is full");
             }
+            problems.addAll(status.getProblemsList());
         } else if (!isMember) {
             problems.add("runs as member %d of cluster %s".formatted(status.getMemberId(), status.getClusterId()));
         } else {

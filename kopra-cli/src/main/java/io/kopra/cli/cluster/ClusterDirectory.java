@@ -25,7 +25,7 @@ import java.util.Map;
  * cluster.json     the {@link ClusterState}
  * client.yaml      for clients, with an admin certificate
  * a1/              the disk of node a1
- * config/a1.yaml   its configuration; edits are kept, except of addresses, procedure_jars and storage_memory_mib
+ * config/a1.yaml   its configuration; edits are kept, except of addresses and the keys that options set
  * logs/a1.log
  * certificates/
  * run/             process identities, the proxy's control files, and the lock
@@ -152,11 +152,9 @@ record ClusterDirectory(Path root) {
 
     private void writeNodeConfig(ClusterState state, LocalNode node) throws IOException {
         Path file = getNodeConfigFile(node.name());
-        // All sites share this machine, so no pause can stop one site's clocks while the others commit.
         NodeConfig.Builder builder = Files.exists(file)
                 ? NodeConfig.loadFile(file).toBuilder()
-                : NodeConfig.newBuilder(node.name(), state.getAddress(node), getDataDirectory(node.name()))
-                        .setTrustsLocalClocks(true);
+                : NodeConfig.newBuilder(node.name(), state.getAddress(node), getDataDirectory(node.name()));
         long storageMemoryBytes = (long) (state.computeNodeJvm().memoryBytes() * STORAGE_MEMORY_FRACTION);
         builder.setTls(getCertificates().ensureNodeCertificate(node.name(), List.of(PortPlan.HOST, "localhost")))
                 .setListenAddress(state.ports().getListenAddress(state.topology(), node))
@@ -164,6 +162,7 @@ record ClusterDirectory(Path root) {
                 .setDialAddresses(state.ports().createDialAddresses(state.topology(), node.site()))
                 .setProcedureJars(
                         state.resources().procedureJars().stream().map(Path::of).toList())
+                .setTrustsLocalClocks(state.resources().trustsLocalClocks())
                 .setStorageMemoryBytes(Math.max(storageMemoryBytes, MIN_STORAGE_MEMORY_BYTES))
                 .build()
                 .writeFile(file);

@@ -65,6 +65,13 @@ public final class ClusterOptions {
             description = "A jar of procedures for every node. Repeatable. Default: none.")
     public @Nullable List<Path> procedureJars;
 
+    @Option(
+            names = "--trust-local-clocks",
+            negatable = true,
+            description = "Let clients on this machine read locally, as remote clients do. For benchmarks and tests:"
+                    + " reads can be stale if the clocks of a node and its client stop together. Default: off.")
+    public @Nullable Boolean trustsLocalClocks;
+
     /** JVM options for the nodes, after the defaults. */
     public @Nullable List<String> javaOptions;
 }

@@ -10,7 +10,8 @@ import java.util.Objects;
 /** All that a later CLI call needs to know of a local cluster; the content of {@code cluster.json}. */
 record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Resources resources) {
     /** What each node runs with. A {@code nodeMemoryMib} of 0 is a share of the machine. */
-    record Resources(int nodeMemoryMib, List<String> javaOptions, List<String> procedureJars) {
+    record Resources(
+            int nodeMemoryMib, List<String> javaOptions, List<String> procedureJars, boolean trustsLocalClocks) {
         private static final int MIN_NODE_MEMORY_MIB = 384;
 
         Resources withOptions(ClusterOptions options) {
@@ -25,7 +26,11 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
                     : options.procedureJars.stream()
                             .map(jar -> jar.toAbsolutePath().normalize().toString())
                             .toList();
-            return new Resources(memoryMib, Objects.requireNonNullElse(options.javaOptions, javaOptions), jars);
+            return new Resources(
+                    memoryMib,
+                    Objects.requireNonNullElse(options.javaOptions, javaOptions),
+                    jars,
+                    Objects.requireNonNullElse(options.trustsLocalClocks, trustsLocalClocks));
         }
     }
 
@@ -34,7 +39,7 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
         PortPlan ports = options.basePort == null
                 ? PortPlan.chooseFreePlan(topology)
                 : PortPlan.createFixedPlan(options.basePort, topology);
-        return new ClusterState(topology, ports, Conditions.DEFAULT, new Resources(0, List.of(), List.of()))
+        return new ClusterState(topology, ports, Conditions.DEFAULT, new Resources(0, List.of(), List.of(), false))
                 .withOptions(options);
     }
 

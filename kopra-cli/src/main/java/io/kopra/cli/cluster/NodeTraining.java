@@ -26,6 +26,7 @@ final class NodeTraining {
     /** Returns the log of the node that had {@code recordingOptions}. */
     static String runTraining(Path directory, List<String> recordingOptions) throws IOException, InterruptedException {
         ClusterOptions options = new ClusterOptions();
+        options.trustsLocalClocks = true;
         options.nodeMemoryMib = 512;
         // Five optimizing compilers would saturate a small machine.
         options.javaOptions = List.of("-XX:TieredStopAtLevel=1");

@@ -1,8 +1,8 @@
 package io.kopra.cli.command;
 
-import com.google.common.base.Strings;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Strings;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
@@ -119,13 +119,18 @@ public final class CertCommand {
         @Option(
                 names = "--group-prefix",
                 paramLabel = "PREFIX",
-                description = "Allow only the group PREFIX and those under PREFIX/. A PREFIX that ends with punctuation," + " such as mail/ or app:, allows every id that starts with it. Default: all groups.") @Nullable String groupPrefix;
+                description =
+                        "Allow only the group PREFIX and those under PREFIX/. A PREFIX that ends with punctuation,"
+                                + " such as mail/ or app:, allows every id that starts with it. Default: all groups.")
+        @Nullable
+        String groupPrefix;
 
         @Override
         TlsFiles writeCertificate() throws IOException {
             // An unset shell variable must not grant access to all groups.
-checkArgument(!"".equals(groupPrefix), "--group-prefix is empty. Omit the option to allow all groups");
-return CertificateAuthority.loadAuthority(directory).issueClientCertificate(name, Strings.nullToEmpty(groupPrefix), getValidity(name));
+            checkArgument(!"".equals(groupPrefix), "--group-prefix is empty. Omit the option to allow all groups");
+            return CertificateAuthority.loadAuthority(directory)
+                    .issueClientCertificate(name, Strings.nullToEmpty(groupPrefix), getValidity(name));
         }
     }
 

@@ -53,6 +53,7 @@ public final class DemoCommand implements KopraCommand {
                 durationSeconds);
         BenchRunner runner = new BenchRunner(WorkloadKind.OUTAGE, createBenchOptions(), new BenchProgress(terminal));
         ClusterOptions options = new ClusterOptions();
+        options.trustsLocalClocks = true;
         if (Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_OPTIMIZING_COMPILER) {
             options.javaOptions = List.of("-XX:TieredStopAtLevel=1");
         }

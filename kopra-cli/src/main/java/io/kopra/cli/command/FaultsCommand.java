@@ -103,6 +103,7 @@ final class FaultsCommand implements KopraCommand {
 
     private HistoryReport runCampaign(Path root, Terminal terminal) throws IOException, InterruptedException {
         ClusterOptions options = new ClusterOptions();
+        options.trustsLocalClocks = true;
         options.siteCount = siteCount;
         options.nodesPerSite = nodesPerSite;
         options.nodeMemoryMib = NODE_MEMORY_MIB;

@@ -48,6 +48,7 @@ class LargeReadsTest {
     @BeforeAll
     static void startNode(@TempDir Path directory) throws Exception {
         ClusterOptions options = new ClusterOptions();
+        options.trustsLocalClocks = true;
         options.siteCount = 1;
         options.nodeMemoryMib = 1024;
         options.procedureJars = List.of(ProcedureJars.compileJar(directory, """

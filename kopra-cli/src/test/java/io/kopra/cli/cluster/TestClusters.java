@@ -19,6 +19,7 @@ public final class TestClusters {
     /** Small JVMs that start quickly. The protocol's settings are the defaults. */
     public static ClusterOptions createOptions(int siteCount) {
         ClusterOptions options = new ClusterOptions();
+        options.trustsLocalClocks = true;
         options.siteCount = siteCount;
         options.nodeMemoryMib = 1024;
         options.javaOptions = List.of("-XX:TieredStopAtLevel=1");

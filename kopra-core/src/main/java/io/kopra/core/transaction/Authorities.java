@@ -10,9 +10,11 @@ import io.kopra.core.proto.Call;
 /** The groups that a caller may use, directly or through a chain of queued messages. */
 public final class Authorities {
     private static final char DEFAULT_SEPARATOR = '/';
-    private static final CharMatcher SEPARATORS = CharMatcher.ascii().and(CharMatcher.forPredicate(Character::isLetterOrDigit).negate()).precomputed();
+    private static final CharMatcher SEPARATORS = CharMatcher.ascii()
+            .and(CharMatcher.forPredicate(Character::isLetterOrDigit).negate())
+            .precomputed();
 
-private Authorities() {}
+    private Authorities() {}
 
     public static Authority getAuthority(Call call) {
         return Authority.newBuilder()
@@ -22,7 +24,8 @@ private Authorities() {}
     }
 
     public static boolean hasAccess(Authority authority, String groupId) {
-        return matchesPrefix(groupId, authority.getGroupPrefix()) && (authority.getIsPrivileged() || !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX));
+        return matchesPrefix(groupId, authority.getGroupPrefix())
+                && (authority.getIsPrivileged() || !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX));
     }
 
     /**
@@ -32,16 +35,20 @@ private Authorities() {}
      */
     private static boolean matchesPrefix(String groupId, String prefix) {
         int length = prefix.length();
-        return length == 0 || (groupId.startsWith(prefix) && (groupId.length() == length
-            || groupId.charAt(length) == DEFAULT_SEPARATOR || SEPARATORS.matches(prefix.charAt(length - 1))));
+        return length == 0
+                || (groupId.startsWith(prefix)
+                        && (groupId.length() == length
+                                || groupId.charAt(length) == DEFAULT_SEPARATOR
+                                || SEPARATORS.matches(prefix.charAt(length - 1))));
     }
 
-/** Throws {@code PERMISSION_DENIED} unless {@code authority} may use the group. */
+    /** Throws {@code PERMISSION_DENIED} unless {@code authority} may use the group. */
     public static void checkAccess(Authority authority, String groupId) {
         if (!hasAccess(authority, groupId)) {
             throw new KopraException(
                     ErrorCode.PERMISSION_DENIED,
-                    matchesPrefix(groupId, authority.getGroupPrefix()) ? "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX)
+                    matchesPrefix(groupId, authority.getGroupPrefix())
+                            ? "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX)
                             : "Group '%s' is outside the caller's prefix '%s'"
                                     .formatted(groupId, authority.getGroupPrefix()));
         }
@@ -58,9 +65,9 @@ private Authorities() {}
     }
 
     /** Returns what both may do. Both must have access to {@code groupId}, so the shorter prefix matches all that the longer does. */
-static Authority intersectAuthorities(Authority first, Authority second, String groupId) {
-checkAccess(first, groupId);
-checkAccess(second, groupId);
+    static Authority intersectAuthorities(Authority first, Authority second, String groupId) {
+        checkAccess(first, groupId);
+        checkAccess(second, groupId);
         boolean isFirstNarrower =
                 first.getGroupPrefix().length() > second.getGroupPrefix().length();
         return Authority.newBuilder()

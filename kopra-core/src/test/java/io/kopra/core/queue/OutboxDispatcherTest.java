@@ -238,23 +238,30 @@ class OutboxDispatcherTest {
     }
 
     /** An outbox of release 0.5.0 can hold such a message. */
-@Test
-void neitherAppliesNorReplaysAStoredMessageOutsideItsSendersPrefix() {
-network.sendMessage("allowed", List.of(RECEIVER_ID));
-assertDrained();
-Call.Builder call = network.lastDelivery.toBuilder();
-call.getDeliveryBuilder().setSenderGroupId("ten/sender").getAuthorityBuilder().setGroupPrefix("ten");
+    @Test
+    void neitherAppliesNorReplaysAStoredMessageOutsideItsSendersPrefix() {
+        network.sendMessage("allowed", List.of(RECEIVER_ID));
+        assertDrained();
+        Call.Builder call = network.lastDelivery.toBuilder();
+        call.getDeliveryBuilder()
+                .setSenderGroupId("ten/sender")
+                .getAuthorityBuilder()
+                .setGroupPrefix("ten");
 
-network.commitCall(call.build());
+        network.commitCall(call.build());
 
-assertThat(listDeadLetterCodes(RECEIVER_ID)).containsExactly(ErrorCode.PERMISSION_DENIED);
-ResolveDeadLetter.Builder replay = ResolveDeadLetter.newBuilder().setDeadLetterId(listDeadLetters(RECEIVER_ID).getFirst().getKey());
-Response response = network.commitCall(createCall(RECEIVER_ID, createCommit().setResolveDeadLetter(replay)).toBuilder().setGroupPrefix("tenant/").build());
-assertThat(response.getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
-assertThat(network.listApplied(RECEIVER_ID)).containsExactly("allowed");
-}
+        assertThat(listDeadLetterCodes(RECEIVER_ID)).containsExactly(ErrorCode.PERMISSION_DENIED);
+        ResolveDeadLetter.Builder replay = ResolveDeadLetter.newBuilder()
+                .setDeadLetterId(listDeadLetters(RECEIVER_ID).getFirst().getKey());
+        Response response =
+                network.commitCall(createCall(RECEIVER_ID, createCommit().setResolveDeadLetter(replay)).toBuilder()
+                        .setGroupPrefix("tenant/")
+                        .build());
+        assertThat(response.getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+        assertThat(network.listApplied(RECEIVER_ID)).containsExactly("allowed");
+    }
 
-@Test
+    @Test
     void keepsAConditionalWriteEncodedAndStatesItsDecodedSize() {
         ConditionalWriteBuilder write = new ConditionalWriteBuilder();
         IntStream.range(0, 10_000).forEach(_ -> write.addLong(Key.fromText("count"), 1));

@@ -65,6 +65,9 @@ public final class NodeMonitor {
                                 .strip());
             }
         }
+        newStatus.getProblemsList().stream()
+                .filter(problem -> !status.getProblemsList().contains(problem))
+                .forEach(problem -> LOGGER.severe("The node has a problem: " + problem));
         publishedNanos = System.nanoTime();
         status = newStatus;
         logDeadLetters(newStatus);

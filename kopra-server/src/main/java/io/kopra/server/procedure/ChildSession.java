@@ -81,7 +81,9 @@ final class ChildSession implements RowReader {
         timer = new EvaluationTimer(threadClock, true);
         try {
             ByteString value = Objects.requireNonNull(
-                    Procedures.executeProcedure(procedure, transaction, call.getCall().getArgument()), "The procedure returned null");
+                    Procedures.executeProcedure(
+                            procedure, transaction, call.getCall().getArgument()),
+                    "The procedure returned null");
             Limits.checkLimit("Procedure result size in bytes", value.size(), Limits.MAX_RESULT_BYTES);
             event.setResult(IsolatedResult.newBuilder()
                     .setWrites(transaction.getWrites())

@@ -53,11 +53,11 @@ final class InstrumentingClassLoader extends URLClassLoader {
     private static final Set<String> EXIT_METHODS =
             Set.of("Ljava/lang/System;exit", "Ljava/lang/Runtime;exit", "Ljava/lang/Runtime;halt");
     private static final String EXIT_REPLACEMENT = "refuseExit";
-private static final String SERVICES_DIRECTORY = "META-INF/services/";
+    private static final String SERVICES_DIRECTORY = "META-INF/services/";
 
-/** The resource names of the types that the node and a procedure exchange, which both must get from one loader. */
-private static final List<String> SHARED_PREFIXES = List.of("io/kopra/api/", "com/google/protobuf/", getResourceName(CancellationChecks.class.getName()));
-
+    /** The resource names of the types that the node and a procedure exchange, which both must get from one loader. */
+    private static final List<String> SHARED_PREFIXES =
+            List.of("io/kopra/api/", "com/google/protobuf/", getResourceName(CancellationChecks.class.getName()));
 
     /**
      * The inserted code changes no stack map frame, so the original frames are kept. Computing them would need every class
@@ -70,40 +70,46 @@ private static final List<String> SHARED_PREFIXES = List.of("io/kopra/api/", "co
         super(jars.toArray(URL[]::new), parent);
     }
 
-@Override
-protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-  synchronized (getClassLoadingLock(name)) {
-    Class<?> loadedClass = findLoadedClass(name);
-    if (loadedClass != null) { return loadedClass; }
-    return overridesParent(getResourceName(name)) ? findClass(name) : super.loadClass(name, resolve);
-  }
-}
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        synchronized (getClassLoadingLock(name)) {
+            Class<?> loadedClass = findLoadedClass(name);
+            if (loadedClass != null) {
+                return loadedClass;
+            }
+            return overridesParent(getResourceName(name)) ? findClass(name) : super.loadClass(name, resolve);
+        }
+    }
 
-@Override
-public @Nullable URL getResource(String name) {
-  return overridesParent(name) ? findResource(name) : super.getResource(name);
-}
+    @Override
+    public @Nullable URL getResource(String name) {
+        return overridesParent(name) ? findResource(name) : super.getResource(name);
+    }
 
-@Override
-public Enumeration<URL> getResources(String name) throws IOException {
-  if (name.startsWith(SERVICES_DIRECTORY) && overridesParent(getResourceName(name.substring(SERVICES_DIRECTORY.length())))) {
-    // The parent's providers implement the parent's copy of the service type, so ServiceLoader would throw.
-    return findResources(name);
-  }
-  if (!overridesParent(name)) { return super.getResources(name); }
-  List<URL> urls = Collections.list(findResources(name));
-  urls.addAll(Collections.list(getParent().getResources(name)));
-  return Collections.enumeration(urls);
-}
+    @Override
+    public Enumeration<URL> getResources(String name) throws IOException {
+        if (name.startsWith(SERVICES_DIRECTORY)
+                && overridesParent(getResourceName(name.substring(SERVICES_DIRECTORY.length())))) {
+            // The parent's providers implement the parent's copy of the service type, so ServiceLoader would throw.
+            return findResources(name);
+        }
+        if (!overridesParent(name)) {
+            return super.getResources(name);
+        }
+        List<URL> urls = Collections.list(findResources(name));
+        urls.addAll(Collections.list(getParent().getResources(name)));
+        return Collections.enumeration(urls);
+    }
 
-private boolean overridesParent(String resourceName) {
-  return SHARED_PREFIXES.stream().noneMatch(resourceName::startsWith) && findResource(resourceName) != null
-     && getPlatformClassLoader().getResource(resourceName) == null;
-}
+    private boolean overridesParent(String resourceName) {
+        return SHARED_PREFIXES.stream().noneMatch(resourceName::startsWith)
+                && findResource(resourceName) != null
+                && getPlatformClassLoader().getResource(resourceName) == null;
+    }
 
-private static String getResourceName(String className) {
-  return className.replace('.', '/') + ".class";
-}
+    private static String getResourceName(String className) {
+        return className.replace('.', '/') + ".class";
+    }
 
     @Override
     public @Nullable URL findResource(String name) {
@@ -134,9 +140,9 @@ private static String getResourceName(String className) {
         try {
             byte[] bytes = instrumentClass(Resources.toByteArray(url));
             if (!(url.openConnection() instanceof JarURLConnection jar)) {
-// A directory has no manifest.
-return defineClass(name, bytes, 0, bytes.length);
-}
+                // A directory has no manifest.
+                return defineClass(name, bytes, 0, bytes.length);
+            }
             String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
             Manifest manifest = jar.getManifest();
             if (manifest != null && getDefinedPackage(packageName) == null) {

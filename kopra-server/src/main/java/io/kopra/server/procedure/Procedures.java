@@ -1,8 +1,8 @@
 package io.kopra.server.procedure;
 
-import io.kopra.api.Transaction;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
+import io.kopra.api.Transaction;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -79,8 +79,8 @@ public final class Procedures implements Closeable {
         }
         ClassLoader loader = new InstrumentingClassLoader(urls, Procedures.class.getClassLoader());
         Map<String, Procedure> procedures = new TreeMap<>();
-ClassLoader previousLoader = replaceContextLoader(loader);
-try {
+        ClassLoader previousLoader = replaceContextLoader(loader);
+        try {
             for (Procedure procedure : ServiceLoader.load(Procedure.class, loader)) {
                 Procedure previous = procedures.put(procedure.getName(), procedure);
                 if (previous != null) {
@@ -93,18 +93,26 @@ try {
             }
         } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
             String cause = e.getCause() == null ? "" : ": " + e.getCause();
-            throw new IOException("Cannot load a procedure: " + e + cause, e); } finally { replaceContextLoader(previousLoader); }
-return procedures; }
+            throw new IOException("Cannot load a procedure: " + e + cause, e);
+        } finally {
+            replaceContextLoader(previousLoader);
+        }
+        return procedures;
+    }
 
-/** Runs {@code procedure} with its own context class loader, through which libraries find their services and resources. */
-static ByteString executeProcedure(Procedure procedure, Transaction transaction, ByteString argument) {
-ClassLoader previousLoader = replaceContextLoader(procedure.getClass().getClassLoader());
-try { return procedure.execute(transaction, argument); } finally { replaceContextLoader(previousLoader); }
-}
+    /** Runs {@code procedure} with its own context class loader, through which libraries find their services and resources. */
+    static ByteString executeProcedure(Procedure procedure, Transaction transaction, ByteString argument) {
+        ClassLoader previousLoader = replaceContextLoader(procedure.getClass().getClassLoader());
+        try {
+            return procedure.execute(transaction, argument);
+        } finally {
+            replaceContextLoader(previousLoader);
+        }
+    }
 
-private static ClassLoader replaceContextLoader(ClassLoader loader) {
-ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
-Thread.currentThread().setContextClassLoader(loader);
-return previousLoader;
-}
+    private static ClassLoader replaceContextLoader(ClassLoader loader) {
+        ClassLoader previousLoader = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(loader);
+        return previousLoader;
+    }
 }

@@ -14,6 +14,7 @@ import java.net.SocketException;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ final class ClientConnection {
     private final Channel socket;
     private final Credential credential;
     private final SenderClock clock;
-    private final boolean trustsLocalClocks;
+    private final BooleanSupplier trustsLocalClocks;
     private final AtomicLong totalUnsentBytes;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong unfinishedBytes = new AtomicLong();
@@ -55,7 +56,7 @@ final class ClientConnection {
             Channel socket,
             Credential credential,
             SenderClock clock,
-            boolean trustsLocalClocks,
+            BooleanSupplier trustsLocalClocks,
             AtomicLong totalUnsentBytes) {
         this.socket = socket;
         this.credential = credential;
@@ -108,7 +109,7 @@ final class ClientConnection {
 
     /** Returns the evidence of the client's clock, if that is a second one. Only the socket's thread may call this. */
     ClockEvidence recordTimestamp(long sentNanos) {
-        return clock.recordMessage(isLocal && !trustsLocalClocks ? 0 : sentNanos);
+        return clock.recordMessage(isLocal && !trustsLocalClocks.getAsBoolean() ? 0 : sentNanos);
     }
 
     /** Runs {@code task} at once if the caller is on the socket's thread. */

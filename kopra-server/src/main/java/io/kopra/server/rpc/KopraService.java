@@ -33,7 +33,7 @@ public final class KopraService {
     private final BooleanSupplier isRunning;
     private final Supplier<Redirect> redirect;
     private final Intervals intervals;
-    private final boolean trustsLocalClocks;
+    private final BooleanSupplier trustsLocalClocks;
     private final LongConsumer onConnectionClosed;
     private final AtomicLong unsentBytes = new AtomicLong();
 
@@ -45,7 +45,7 @@ public final class KopraService {
             BooleanSupplier isRunning,
             Supplier<Redirect> redirect,
             Intervals intervals,
-            boolean trustsLocalClocks,
+            BooleanSupplier trustsLocalClocks,
             LongConsumer onConnectionClosed) {
         this.onConnectionClosed = onConnectionClosed;
         this.reactor = reactor;

@@ -30,11 +30,14 @@ class ChildFirstLoadingTest {
     /** Returns the name of its context class loader's class. */
     public static final class ContextLoaderProcedure implements Procedure {
         @Override
-        public String getName() { return "context-loader"; }
+        public String getName() {
+            return "context-loader";
+        }
 
         @Override
         public ByteString execute(Transaction transaction, ByteString argument) {
-            return ByteString.copyFromUtf8(Thread.currentThread().getContextClassLoader().getClass().getName());
+            return ByteString.copyFromUtf8(
+                    Thread.currentThread().getContextClassLoader().getClass().getName());
         }
     }
 
@@ -42,10 +45,13 @@ class ChildFirstLoadingTest {
     void prefersTheJarsClassesAndResources() throws Exception {
         try (var loader = createLoader(writeJar(JsonNull.class))) {
             String resourceName = getResourceName(JsonNull.class);
-            assertThat(loader.loadClass(JsonNull.class.getName()).getClassLoader()).isSameAs(loader);
+            assertThat(loader.loadClass(JsonNull.class.getName()).getClassLoader())
+                    .isSameAs(loader);
             URL resource = loader.getResource(resourceName);
             assertThat(resource.toString()).contains("bundle.jar");
-            assertThat(Collections.list(loader.getResources(resourceName))).hasSize(2).startsWith(resource);
+            assertThat(Collections.list(loader.getResources(resourceName)))
+                    .hasSize(2)
+                    .startsWith(resource);
         }
     }
 
@@ -73,21 +79,26 @@ class ChildFirstLoadingTest {
         Files.createDirectories(classFile.getParent());
         Files.write(classFile, readClassFile(JsonNull.class));
         try (var loader = createLoader(directory)) {
-            assertThat(loader.loadClass(JsonNull.class.getName()).getClassLoader()).isSameAs(loader);
+            assertThat(loader.loadClass(JsonNull.class.getName()).getClassLoader())
+                    .isSameAs(loader);
         }
     }
 
     @Test
     void setsTheContextClassLoaderDuringACall() throws Exception {
         ClassLoader originalLoader = Thread.currentThread().getContextClassLoader();
-        Procedure procedure = Procedures.loadProcedures(List.of(writeJar(ContextLoaderProcedure.class))).get("context-loader");
+        Procedure procedure = Procedures.loadProcedures(List.of(writeJar(ContextLoaderProcedure.class)))
+                .get("context-loader");
 
-        assertThat(Procedures.executeProcedure(procedure, null, ByteString.EMPTY).toStringUtf8()).isEqualTo(InstrumentingClassLoader.class.getName());
+        assertThat(Procedures.executeProcedure(procedure, null, ByteString.EMPTY)
+                        .toStringUtf8())
+                .isEqualTo(InstrumentingClassLoader.class.getName());
         assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(originalLoader);
     }
 
     private InstrumentingClassLoader createLoader(Path classPath) throws IOException {
-        return new InstrumentingClassLoader(List.of(classPath.toUri().toURL()), getClass().getClassLoader());
+        return new InstrumentingClassLoader(
+                List.of(classPath.toUri().toURL()), getClass().getClassLoader());
     }
 
     private Path writeJar(Class<?>... classes) throws IOException {

@@ -45,7 +45,7 @@ class BlockedStreamsTest {
     void exhaustWindow() {
         SenderClock clock = new SenderClock(SystemClock.INSTANCE, Intervals.fromTiming(Timing.DEFAULT));
         streams = new BlockedStreams(
-                new ClientConnection(serverSocket, Credential.INSECURE, clock, false, new AtomicLong()), server);
+                new ClientConnection(serverSocket, Credential.INSECURE, clock, () -> false, new AtomicLong()), server);
         server.decoder().frameListener(streams);
         var _ = client.encoder()
                 .writeHeaders(

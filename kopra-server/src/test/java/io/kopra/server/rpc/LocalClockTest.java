@@ -75,6 +75,6 @@ class LocalClockTest {
             }
         };
         SenderClock clock = new SenderClock(SystemClock.INSTANCE, Intervals.fromTiming(Timing.DEFAULT));
-        return new ClientConnection(socket, Credential.INSECURE, clock, trustsLocalClocks, new AtomicLong());
+        return new ClientConnection(socket, Credential.INSECURE, clock, () -> trustsLocalClocks, new AtomicLong());
     }
 }

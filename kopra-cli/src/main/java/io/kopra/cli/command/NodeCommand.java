@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -131,7 +132,9 @@ public final class NodeCommand {
                 && (member.getMemberId() == shardMap.getRecoveryMemberId()
                         || shardMap.getShardsList().stream()
                                 .filter(Shard::getIsRecovering)
-                                .flatMapToInt(ShardRecords::streamSourceIds)
+                                .flatMap(shard -> Stream.concat(
+                                        ShardRecords.streamSourceIds(shard).boxed(),
+                                        shard.getRecoverySourceIdsList().stream()))
                                 .anyMatch(memberId -> memberId == member.getMemberId()))) {
             throw new CommandException(
                     "INVALID_REQUEST",

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the successor of a shard map. Each shard that it changes gets the new version as its epoch. */
@@ -103,6 +104,8 @@ final class MapEditor {
 
     private void replaceInShard(int index, Member lost, int successorId, boolean isSuccessorVacant) {
         int site = lost.getSite();
+        setRecoverySources(
+                index, shards.get(index).getRecoverySourceIdsList().stream().filter(id -> id != lost.getMemberId()));
         Shard shard = shards.get(index);
         if (ShardRecords.isStoredBy(shard, site, lost.getMemberId())) {
             int memberId = shard.getMemberIds(site);
@@ -147,6 +150,17 @@ final class MapEditor {
         long wallMicros = TimeUnit.SECONDS.toMicros(TimeUnit.MILLISECONDS.toSeconds(wallMillis));
         long jump = Math.max(0, wallMicros - ClientPositions.computeShardOffset(original, shard)) + RECOVERY_MARGIN;
         shards.set(index, addJump(shard, jump).setIsRecovering(true).build());
+        setRecoverySources(
+                index, ShardRecords.streamCopySourceIds(shards.get(index)).boxed());
+    }
+
+    private void setRecoverySources(int index, Stream<Integer> memberIds) {
+        shards.set(
+                index,
+                shards.get(index).toBuilder()
+                        .clearRecoverySourceIds()
+                        .addAllRecoverySourceIds(memberIds.toList())
+                        .build());
     }
 
     /** Gives the shard the random {@code token} as its generation, and as its reset token too if {@code isReset}. */
@@ -232,7 +246,9 @@ final class MapEditor {
         if (join != null) {
             shard.addJoins(join).setJoiningSites(shard.getJoiningSites() | SiteSets.of(site));
         }
-        shard.setIsRecovering(previous.getIsRecovering() && shard.getJoinsCount() > 0);
+        if (shard.getJoinsCount() == 0) {
+            shard.clearIsRecovering().clearRecoverySourceIds();
+        }
         shards.set(index, shard.build());
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.model;
 
+import com.google.common.collect.Streams;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
@@ -129,12 +130,15 @@ public final class ShardRecords {
     }
 
     /**
-     * Returns the members that joining members copy from. In a recovery that includes the joining members, whose copies may
-     * hold the only rows that are left.
+     * Returns the members that joining members copy from. In a recovery that includes the joining members and {@code
+     * recovery_source_ids}, which may hold the only rows that are left.
      */
     public static IntStream streamCopySourceIds(Shard shard) {
         return shard.getIsRecovering()
-                ? IntStream.concat(streamSourceIds(shard), streamJoinerIds(shard))
+                ? Streams.concat(
+                                streamSourceIds(shard),
+                                streamJoinerIds(shard),
+                                shard.getRecoverySourceIdsList().stream().mapToInt(Integer::intValue))
                         .distinct()
                 : streamSourceIds(shard);
     }
@@ -182,7 +186,9 @@ public final class ShardRecords {
 
     /** Returns whether the member must keep the shard's data. */
     public static boolean isStoredBy(Shard shard, int site, int memberId) {
-        return shard.getMemberIds(site) == memberId || getSourceId(shard, site) == memberId;
+        return shard.getMemberIds(site) == memberId
+                || getSourceId(shard, site) == memberId
+                || shard.getRecoverySourceIdsList().contains(memberId);
     }
 
     public static int countVoters(Shard shard, IntPredicate memberFilter) {

@@ -14,7 +14,7 @@ import io.kopra.api.proto.SetPlacement;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.junit.KnownBug;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import java.util.List;
@@ -164,19 +164,41 @@ class LaggingRowsScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "recover_releases_demoted_former_voter", failure = "the count after the recovery")
     void majorityRecoveryUsesTheRowsOfAFormerVoterThatMissedItsDemotion() {
+        assertRecoveryFromDemotedVoter(() -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void majorityRecoveryWaitsForAFormerVoterThatStopsAfterItsSiteHasJoined(boolean cutsPower) {
+        assertRecoveryFromDemotedVoter(() -> {
+            script.runUntil(() -> ShardRecords.findJoin(ShardRecords.getSystemShard(getLatestMap()), A) == null);
+            Machine formerVoter = script.getMachine(A);
+            Runnable restart = cutsPower ? formerVoter.cutPower() : formerVoter.killProcess();
+            script.runFor(20 * LEASE_NANOS);
+            restart.run();
+        });
+    }
+
+    private void assertRecoveryFromDemotedVoter(Runnable injectFault) {
         commitPlacement("a", "c");
         commitWrites();
         script.runFor(LEASE_NANOS);
+        String demotedGroupId = groupId;
         Runnable deliverMessages = script.dropMessages(
-                sent -> sent.body().groupId().equals(groupId) && (sent.senderSite() == A || sent.receiverSite() == A));
+                sent -> !ShardRecords.isSystemGroup(sent.body().groupId())
+                        && (sent.senderSite() == A || sent.receiverSite() == A));
+        Runnable deliverCatchUp = script.addRule(transmission -> {
+            if (transmission.getReceiver().equals(script.getMachine(A))
+                    && transmission.getFrame().getNodeMessagesList().stream().anyMatch(NodeMessage::hasCatchUp)) {
+                transmission.dropFrame();
+            }
+        });
         commitPlacement("b", "c");
         script.runFor(5 * LEASE_NANOS);
         Runnable deliverCopiesOfA = dropCopyReplies(A);
         Runnable deliverCopiesOfC = dropCopyReplies(C);
         Runnable deliverCopiesOfB = dropCopyReplies(B);
-        String demotedGroupId = groupId;
         groupId = ScriptedCluster.listGroupIds(200).stream()
                 .filter(id -> !id.equals(demotedGroupId)
                         && Shards.computeShard(id, getLatestMap().getShardsCount())
@@ -190,10 +212,13 @@ class LaggingRowsScenarioTest {
         deliverCopiesOfB.run();
         deliverCopiesOfC.run();
         script.runUntil(() -> getCopiedBytes(spare) > (WRITE_COUNT - 1) * PADDING_BYTES);
+        assertThat(script.describeReplica(demotedGroupId, A).getFullSitesList()).containsExactly("a", "c");
 
         loseAndRecoverMajority();
         deliverCopiesOfA.run();
         deliverMessages.run();
+        deliverCatchUp.run();
+        injectFault.run();
 
         script.awaitSettledMembers();
         assertThat(script.readCount(demotedGroupId, C))

@@ -155,6 +155,18 @@ public final class BenchOptions {
     public @Nullable String outageSite;
 
     @Option(
+            names = "--outage-node",
+            paramLabel = "NODE",
+            description = "outage: the one node that fails, instead of a site.")
+    public @Nullable String outageNode;
+
+    @Option(
+            names = "--node-fault",
+            paramLabel = "KIND",
+            description = "How --outage-node fails: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    public NodeFault nodeFault = NodeFault.KILL;
+
+    @Option(
             names = "--cut-after",
             paramLabel = "SECONDS",
             description = "outage: measured time before the cut. Default: a sixth of --duration.")
@@ -231,6 +243,13 @@ public final class BenchOptions {
         if (workload == WorkloadKind.OUTAGE && isCutScheduled()) {
             checkRange("--cut-after", getCutAfterSeconds(), 0, durationSeconds);
             checkRange("--cut-duration", getCutDurationSeconds(), 1, durationSeconds - getCutAfterSeconds() - 1);
+        }
+        if (outageNode != null && (workload != WorkloadKind.OUTAGE || outageSite != null || !isCutScheduled())) {
+            throw new IllegalArgumentException(
+                    "--outage-node requires the workload outage, no --outage-site, and --cut-after with --external-cut");
+        }
+        if (outageNode == null && nodeFault != NodeFault.KILL) {
+            throw new IllegalArgumentException("--node-fault requires --outage-node");
         }
         boolean hasIndependentGroups = workload == WorkloadKind.MAIL
                 || workload == WorkloadKind.MAIL_BODIES

@@ -46,11 +46,11 @@ public final class BenchRunner {
     /**
      * Runs the benchmark against the cluster of {@code configFile}.
      *
-     * @param siteCutter needed only by {@code outage} without {@code --external-cut}
+     * @param outageControl needed only by {@code outage} without {@code --external-cut}
      * @throws IllegalArgumentException if an option does not fit the cluster
      * @throws io.kopra.api.KopraException if a group cannot be loaded
      */
-    public BenchResult runBenchmark(Path configFile, @Nullable SiteCutter siteCutter)
+    public BenchResult runBenchmark(Path configFile, @Nullable OutageControl outageControl)
             throws IOException, InterruptedException {
         ClientConfig config = ClientConfig.loadFile(configFile);
         try (ClusterMonitor monitor = new ClusterMonitor(config)) {
@@ -67,7 +67,7 @@ public final class BenchRunner {
                             ? new Interference(options.interference, config, groupPrefix, findings)
                             : null;
                     OutageDriver outage = kind == WorkloadKind.OUTAGE
-                            ? new OutageDriver(options, siteCutter, shardMap, recorder, findings)
+                            ? new OutageDriver(options, outageControl, shardMap, recorder, findings)
                             : null) {
                 RunContext context = new RunContext(
                         options,

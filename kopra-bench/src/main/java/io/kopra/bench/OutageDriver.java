@@ -1,89 +1,108 @@
 package io.kopra.bench;
 
 import io.kopra.api.proto.ShardMap;
-import io.kopra.api.proto.Site;
 import io.kopra.bench.measure.ClusterSnapshot;
 import io.kopra.bench.measure.Findings;
 import io.kopra.bench.measure.OutageObserver;
+import io.kopra.bench.measure.OutageTarget;
+import io.kopra.bench.measure.OutageTarget.SingleNode;
+import io.kopra.bench.measure.OutageTarget.WholeSite;
 import io.kopra.bench.measure.Recorder;
 import java.io.IOException;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts and heals a site on the schedule of the options, or follows an external cut. */
+/** Starts and ends the fault of a site or a node on the schedule of the options, or follows an external fault. */
 final class OutageDriver implements AutoCloseable {
     private final BenchOptions options;
-    private final @Nullable SiteCutter cutter;
-    private final String siteName;
-    private final int site;
+    private final @Nullable OutageControl control;
+    private final OutageTarget target;
     private final OutageObserver observer;
-    private boolean isCut;
+    private boolean isFaultActive;
 
     OutageDriver(
             BenchOptions options,
-            @Nullable SiteCutter cutter,
+            @Nullable OutageControl control,
             ShardMap shardMap,
             Recorder recorder,
             Findings findings) {
-        List<String> siteNames =
-                shardMap.getSitesList().stream().map(Site::getName).toList();
         this.options = options;
-        this.cutter = options.isCutExternal ? null : cutter;
-        this.siteName = options.outageSite == null ? siteNames.getLast() : options.outageSite;
-        this.site = siteNames.indexOf(siteName);
-        if (site < 0) {
-            throw new IllegalArgumentException("--outage-site must be one of " + siteNames + ", but is " + siteName);
-        }
-        if (cutter == null && !options.isCutExternal) {
-            throw new IllegalArgumentException("outage can cut a site only in a local cluster: use --external-cut");
+        this.control = options.isCutExternal ? null : control;
+        this.target = options.outageNode != null
+                ? OutageTarget.findNode(shardMap, options.outageNode)
+                : OutageTarget.findSite(
+                        shardMap,
+                        Objects.requireNonNullElse(
+                                options.outageSite,
+                                shardMap.getSitesList().getLast().getName()));
+        if (control == null && !options.isCutExternal) {
+            throw new IllegalArgumentException("outage can inject a fault only in a local cluster: use --external-cut");
         }
         long nodeCount = shardMap.getMembersList().stream()
-                .filter(member -> member.getSite() == site)
+                .filter(member -> member.getSite() == target.site())
                 .count();
-        this.observer = new OutageObserver(site, siteName, (int) nodeCount, recorder, findings);
+        this.observer = new OutageObserver(target, (int) nodeCount, recorder, findings);
         if (!options.isCutScheduled()) {
             observer.expectLateDetection();
         }
         recorder.setFilter(observer);
     }
 
-    int getSite() {
-        return site;
+    OutageTarget getTarget() {
+        return target;
     }
 
     OutageObserver getObserver() {
         return observer;
     }
 
-    /** Applies the state for the second that begins now, and returns whether the site is cut off. */
-    boolean beginSecond(int second, ClusterSnapshot snapshot) throws IOException {
+    /**
+     * Applies the state for the second that begins now. Returns the target while it serves no request, and otherwise null. A
+     * throttled node still serves requests.
+     */
+    @Nullable
+    OutageTarget beginSecond(int second, ClusterSnapshot snapshot) throws IOException, InterruptedException {
         int cutSecond = options.getCutAfterSeconds();
-        setCut(
-                options.isCutScheduled()
-                        ? second >= cutSecond && second < cutSecond + options.getCutDurationSeconds()
-                        : snapshot.isDark(siteName));
-        return isCut;
+        boolean isFaultDue = options.isCutScheduled()
+                ? second >= cutSecond && second < cutSecond + options.getCutDurationSeconds()
+                : snapshot.isDark(target.siteName());
+        if (isFaultDue && !isFaultActive) {
+            startFault();
+        } else if (!isFaultDue && isFaultActive) {
+            endFault();
+        }
+        boolean isThrottled = target instanceof SingleNode && options.nodeFault == NodeFault.THROTTLE;
+        return isFaultActive && !isThrottled ? target : null;
     }
 
-    /** Heals a site that this driver has cut. */
+    /** Ends a fault that this driver has injected. */
     @Override
     public void close() throws IOException {
-        if (cutter != null) {
-            setCut(false);
+        if (control != null && isFaultActive) {
+            endFault();
         }
     }
 
-    private void setCut(boolean shouldBeCut) throws IOException {
-        if (shouldBeCut == isCut) {
+    private void startFault() throws IOException, InterruptedException {
+        isFaultActive = true;
+        observer.observeSite(true, System.nanoTime());
+        if (control == null) {
             return;
         }
-        isCut = shouldBeCut;
-        observer.observeSite(isCut, System.nanoTime());
-        if (cutter != null && isCut) {
-            cutter.cutSite(siteName);
-            observer.confirmIsolation(System.nanoTime());
-        } else if (cutter != null) {
-            cutter.healSite(siteName);
+        switch (target) {
+            case WholeSite site -> {
+                control.cutSite(site.siteName());
+                observer.confirmIsolation(System.nanoTime());
+            }
+            case SingleNode node -> control.failNode(node.member().getNodeName(), options.nodeFault);
+        }
+    }
+
+    private void endFault() throws IOException {
+        isFaultActive = false;
+        observer.observeSite(false, System.nanoTime());
+        if (control != null) {
+            control.endFault();
         }
     }
 }

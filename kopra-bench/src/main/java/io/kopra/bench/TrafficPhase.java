@@ -2,6 +2,7 @@ package io.kopra.bench;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.kopra.bench.measure.ClusterSnapshot;
+import io.kopra.bench.measure.OutageTarget;
 import io.kopra.bench.measure.Recorder;
 import io.kopra.bench.measure.ReturnPeriods;
 import io.kopra.bench.measure.RoundTrips;
@@ -10,6 +11,7 @@ import io.kopra.bench.report.CpuUsage;
 import io.kopra.bench.report.OutageReport;
 import io.kopra.bench.report.TimelineSecond;
 import io.kopra.bench.workload.RunContext;
+import io.kopra.bench.workload.Traffic;
 import io.kopra.bench.workload.Workload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -74,8 +76,11 @@ final class TrafficPhase {
         measuredStartNanos = startNanos + options.warmupSeconds * SECOND_NANOS;
         recorder.setMeasuredStart(measuredStartNanos);
         if (outage != null) {
-            context.traffic().evacuateWhenDark(outage.getSite());
-            outage.getObserver().setReturnPeriods(new ReturnPeriods(outage.getSite(), context.shardMap(), roundTrips));
+            OutageTarget target = outage.getTarget();
+            if (target instanceof OutageTarget.WholeSite) {
+                context.traffic().evacuateWhenDark(target.site());
+            }
+            outage.getObserver().setReturnPeriods(new ReturnPeriods(target.site(), context.shardMap(), roundTrips));
         }
 
         // A generator that is late for the common start skips part of the warm-up.
@@ -127,7 +132,10 @@ final class TrafficPhase {
 
     @Nullable
     OutageReport createOutageReport() {
-        return outage == null ? null : outage.getObserver().createReport(measuredStartNanos);
+        return outage == null
+                ? null
+                : outage.getObserver()
+                        .createReport(measuredStartNanos, context.monitor().getCpuMeter());
     }
 
     private void runSecond(int second) throws IOException, InterruptedException {
@@ -163,19 +171,25 @@ final class TrafficPhase {
         listener.onSecond(entry);
     }
 
-    private List<String> updateDarkSites(int second) throws IOException {
+    private List<String> updateDarkSites(int second) throws IOException, InterruptedException {
         ClusterSnapshot snapshot = context.monitor().getSnapshot();
         List<String> darkSiteNames = new ArrayList<>();
+        OutageTarget failedTarget = outage == null ? null : outage.beginSecond(second, snapshot);
         int darkSites = 0;
         for (int site = 0; site < context.shardMap().getSitesCount(); site++) {
             String siteName = context.shardMap().getSites(site).getName();
-            boolean isCut = outage != null && site == outage.getSite() && outage.beginSecond(second, snapshot);
+            boolean isCut = failedTarget instanceof OutageTarget.WholeSite cutSite && site == cutSite.site();
             if (isCut || snapshot.isDark(siteName)) {
                 darkSiteNames.add(siteName);
                 darkSites |= 1 << site;
             }
         }
         context.traffic().setTopology(new Topology(roundTrips, darkSites));
+        context.traffic()
+                .setFailedNode(
+                        failedTarget instanceof OutageTarget.SingleNode node
+                                ? new Traffic.FailedNode(node, new Topology(roundTrips, darkSites | 1 << node.site()))
+                                : null);
         return darkSiteNames;
     }
 

@@ -24,10 +24,6 @@ public record Arrival(
         this(operation, arrivalNanos, clientSite, homeSite, budgetClass, budgetMicros, "");
     }
 
-    public Arrival withGroupId(String newGroupId) {
-        return new Arrival(operation, arrivalNanos, clientSite, homeSite, budgetClass, budgetMicros, newGroupId);
-    }
-
     boolean isUncontendedAtHome() {
         return clientSite == homeSite && (budgetClass == BudgetClass.HOME_READ || budgetClass == BudgetClass.WRITE);
     }

@@ -7,13 +7,13 @@ import io.kopra.bench.report.OutageReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the stall and the catch-up of one site's outage. The filter is thread-safe; one thread calls the rest. */
+/** Measures the stall and the catch-up of the outage of a site or a node. The filter is thread-safe; one thread calls the rest. */
 public final class OutageObserver implements Recorder.Filter {
-    private final int site;
-    private final String siteName;
+    private final OutageTarget target;
     private final int siteNodeCount;
     private final Recorder recorder;
     private final Findings findings;
@@ -33,10 +33,9 @@ public final class OutageObserver implements Recorder.Filter {
 
     private final Map<String, Long> markedCounts = new HashMap<>();
 
-    public OutageObserver(int site, String siteName, int siteNodeCount, Recorder recorder, Findings findings) {
+    public OutageObserver(OutageTarget target, int siteNodeCount, Recorder recorder, Findings findings) {
         this.findings = findings;
-        this.site = site;
-        this.siteName = siteName;
+        this.target = target;
         this.siteNodeCount = siteNodeCount;
         this.recorder = recorder;
     }
@@ -70,7 +69,7 @@ public final class OutageObserver implements Recorder.Filter {
         if (caughtUpNanos != null) {
             return;
         }
-        List<NodeStatus> statuses = snapshot.getSiteStatuses(siteName);
+        List<NodeStatus> statuses = snapshot.getSiteStatuses(target.siteName());
         statuses.forEach(
                 status -> markedCounts.put(status.getNodeName(), status.getCountersOrDefault("marked_groups", 0)));
         if (healTime == null) {
@@ -106,13 +105,13 @@ public final class OutageObserver implements Recorder.Filter {
             return true;
         }
         boolean isCut = cutNanos != null;
-        if (isCut && arrival.clientSite() == site) {
+        if (isCut && target instanceof OutageTarget.WholeSite && arrival.clientSite() == target.site()) {
             Long isolatedTime = isolatedNanos;
             if (outcome == Outcome.COMMITTED
                     && healTime == null
                     && isolatedTime != null
                     && arrival.arrivalNanos() - isolatedTime > 0) {
-                findings.reportViolation("site " + siteName, "a write was acknowledged without a majority");
+                findings.reportViolation("site " + target.siteName(), "a write was acknowledged without a majority");
             }
             synchronized (isolatedTraffic) {
                 isolatedTraffic.recordTransaction(outcome, latencyMicros, false);
@@ -120,20 +119,25 @@ public final class OutageObserver implements Recorder.Filter {
             return false;
         }
         if (isCut || (isDetectionLate && recorder.isMeasured(arrival.arrivalNanos()))) {
-            (arrival.homeSite() == site ? siteStallMicros : otherStallMicros).accumulate(latencyMicros);
+            boolean hasFailedHome = arrival.homeSite() == target.site() && target.storesGroup(arrival.groupId());
+            (hasFailedHome ? siteStallMicros : otherStallMicros).accumulate(latencyMicros);
         }
         return true;
     }
 
-    public OutageReport createReport(long measuredStartNanos) {
+    public OutageReport createReport(long measuredStartNanos, CpuMeter cpuMeter) {
         ReturnPeriods periods = returnPeriods;
         synchronized (isolatedTraffic) {
             return new OutageReport(
-                    siteName,
+                    target.siteName(),
+                    target instanceof OutageTarget.SingleNode node
+                            ? node.member().getNodeName()
+                            : null,
                     computeSeconds(measuredStartNanos, cutNanos),
                     computeSeconds(measuredStartNanos, healNanos),
                     siteStallMicros.get() / 1e6,
                     otherStallMicros.get() / 1e6,
+                    computeCpuRatios(measuredStartNanos, cpuMeter),
                     peakLaggingGroupCount,
                     countRepairedGroups(),
                     computeSeconds(healNanos, caughtUpNanos),
@@ -141,6 +145,22 @@ public final class OutageObserver implements Recorder.Filter {
                     recorder.createSummary(isolatedTraffic),
                     periods == null ? List.of() : periods.listWithinBudgetFractions());
         }
+    }
+
+    private Map<String, Double> computeCpuRatios(long measuredStartNanos, CpuMeter cpuMeter) {
+        Long cutTime = cutNanos;
+        Long healTime = healNanos;
+        Map<String, Double> ratios = new TreeMap<>();
+        if (cutTime != null && healTime != null) {
+            Map<String, Double> coresDuringFault =
+                    cpuMeter.computeUsage(cutTime, healTime, 0).nodeCores();
+            cpuMeter.computeUsage(measuredStartNanos, cutTime, 0).nodeCores().forEach((nodeName, coresBeforeFault) -> {
+                if (coresBeforeFault > 0) {
+                    ratios.put(nodeName, coresDuringFault.getOrDefault(nodeName, 0.0) / coresBeforeFault);
+                }
+            });
+        }
+        return ratios;
     }
 
     /** A node that has restarted counts from 0 again, so its share is a lower bound. */

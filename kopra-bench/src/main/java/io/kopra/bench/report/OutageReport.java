@@ -1,14 +1,17 @@
 package io.kopra.bench.report;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The effects of one site's outage. Times are seconds from the start of the measured time, or null if the event did not
+ * The effects of the outage of a site or a node. Times are seconds from the start of the measured time, or null if the event did not
  * occur.
  *
- * @param stallSeconds the highest latency, from the other sites, of a group whose home is {@code site}
+ * @param node the node of {@code site} that failed, or null if the site was cut off
+ * @param stallSeconds the highest latency of a group whose home has failed, without the requests to an isolated site
  * @param otherGroupsStallSeconds the same for the other groups, including those that {@code site} read locally
+ * @param nodeCpuRatios by node, its CPU use during the fault divided by that in the measured time before it
  * @param peakLaggingGroupCount the site's highest estimate, which counts a group once for each unread change
  * @param repairedGroupCount the groups that the site found to be behind during the catch-up
  * @param catchUpSeconds from the heal until the site had no lagging groups
@@ -19,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record OutageReport(
         String site,
+        @Nullable String node,
         @Nullable Double cutSecond,
         @Nullable Double healSecond,
         double stallSeconds,
         double otherGroupsStallSeconds,
+        Map<String, Double> nodeCpuRatios,
         long peakLaggingGroupCount,
         long repairedGroupCount,
         @Nullable Double catchUpSeconds,

@@ -105,6 +105,7 @@ public final class ResultMerger {
         OutageReport first = parts.getFirst();
         return new OutageReport(
                 first.site(),
+                first.node(),
                 first.cutSecond(),
                 first.healSecond(),
                 parts.stream().mapToDouble(OutageReport::stallSeconds).max().orElseThrow(),
@@ -112,6 +113,7 @@ public final class ResultMerger {
                         .mapToDouble(OutageReport::otherGroupsStallSeconds)
                         .max()
                         .orElseThrow(),
+                first.nodeCpuRatios(),
                 first.peakLaggingGroupCount(),
                 first.repairedGroupCount(),
                 first.catchUpSeconds(),

@@ -121,11 +121,17 @@ public final class ResultText {
         OutageReport outage = result.outage();
         if (outage != null) {
             appendText(
-                    "Site %s: cut at %s, healed at %s%n",
-                    outage.site(), formatSeconds(outage.cutSecond()), formatSeconds(outage.healSecond()));
+                    "%s at %s, healed at %s%n",
+                    outage.node() == null ? "Site " + outage.site() + ": cut" : "Node " + outage.node() + ": failed",
+                    formatSeconds(outage.cutSecond()),
+                    formatSeconds(outage.healSecond()));
             appendText(
                     "Longest stall: %.2f s for its groups, %.2f s for the others%n",
                     outage.stallSeconds(), outage.otherGroupsStallSeconds());
+            outage.nodeCpuRatios().entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .ifPresent(node ->
+                            appendText("Largest rise in CPU use: %.2f times, at %s%n", node.getValue(), node.getKey()));
             appendText(
                     "Catch-up: %s, %,d lagging groups, %.2f%% of the traffic within budget%n",
                     formatSeconds(outage.catchUpSeconds()),
@@ -134,9 +140,11 @@ public final class ResultText {
             appendText("Each 10 s after the heal, with the budgets of the outage in standby shards:");
             outage.returnPeriods().forEach(fraction -> appendText(" %.1f%%", 100 * fraction));
             appendText("%n");
-            appendText(
-                    "Transactions sent to the isolated site: %,d, of which %,d failed%n",
-                    outage.isolatedSite().count(), outage.isolatedSite().failedCount());
+            if (outage.node() == null) {
+                appendText(
+                        "Transactions sent to the isolated site: %,d, of which %,d failed%n",
+                        outage.isolatedSite().count(), outage.isolatedSite().failedCount());
+            }
             appendPeriods(result.getOutagePeriods());
         }
     }

@@ -42,16 +42,17 @@ final class MailReads {
     void startRead(int group, long arrivalNanos) {
         Operation operation = chooseOperation();
         int home = groups.getHome(group);
-        int leader = traffic.getLeader(home);
+
         int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
         String groupId = groups.formatId(group);
+        int leader = traffic.getTopology(groupId).getSuccessor(home);
         Arrival arrival = traffic.beginArrival(
-                        operation,
-                        arrivalNanos,
-                        site,
-                        home,
-                        site == leader ? BudgetClass.HOME_READ : BudgetClass.REMOTE_READ)
-                .withGroupId(groupId);
+                groupId,
+                operation,
+                arrivalNanos,
+                site,
+                home,
+                site == leader ? BudgetClass.HOME_READ : BudgetClass.REMOTE_READ);
 
         MailClient client = traffic.getSites().getMailClient(site);
         ReadCheck check = new ReadCheck(group, groupId);

@@ -149,8 +149,7 @@ final class MailWrites {
             int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);
             boolean isContended = ledger.noteWrite(group, arrivalNanos);
             Arrival arrival = traffic.beginArrival(
-                            operation, arrivalNanos, site, home, BudgetClass.classifyWrite(isContended, false))
-                    .withGroupId(groupId);
+                    groupId, operation, arrivalNanos, site, home, BudgetClass.classifyWrite(isContended, false));
             traffic.trackWrite(
                     arrival,
                     groupId,

@@ -5,6 +5,7 @@ import io.kopra.bench.measure.Arrival;
 import io.kopra.bench.measure.BudgetClass;
 import io.kopra.bench.measure.Findings;
 import io.kopra.bench.measure.Operation;
+import io.kopra.bench.measure.OutageTarget;
 import io.kopra.bench.measure.Recorder;
 import io.kopra.bench.measure.Topology;
 import io.kopra.client.CommitOutcome;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each transaction its budget, and records its completion. Thread-safe. */
 public final class Traffic {
@@ -27,7 +29,11 @@ public final class Traffic {
     private final Recorder recorder;
     private final Findings findings;
     private volatile Topology topology;
+    private volatile @Nullable FailedNode failedNode;
     private volatile int evacuatedSite = -1;
+
+    /** A node that is down, and the topology of the groups that it stores. */
+    public record FailedNode(OutageTarget.SingleNode node, Topology topology) {}
 
     /** Updates a workload's expectations after a write. Runs on a client's thread. */
     interface WriteHandler<T> {
@@ -46,6 +52,10 @@ public final class Traffic {
 
     public void setTopology(Topology topology) {
         this.topology = topology;
+    }
+
+    public void setFailedNode(@Nullable FailedNode failedNode) {
+        this.failedNode = failedNode;
     }
 
     /** Sends most users of {@code site} to its successor while it is dark, as a load balancer would. */
@@ -84,6 +94,17 @@ public final class Traffic {
     /** Counts a transaction as pending until it is recorded. */
     Arrival beginArrival(
             Operation operation, long arrivalNanos, int clientSite, int homeSite, BudgetClass budgetClass) {
+        return beginArrival("", operation, arrivalNanos, clientSite, homeSite, budgetClass);
+    }
+
+    /** Counts a transaction of {@code outage} as pending. Its budget depends on the node that stores {@code groupId}. */
+    Arrival beginArrival(
+            String groupId,
+            Operation operation,
+            long arrivalNanos,
+            int clientSite,
+            int homeSite,
+            BudgetClass budgetClass) {
         recorder.beginTransaction(budgetClass);
         return new Arrival(
                 operation,
@@ -91,7 +112,14 @@ public final class Traffic {
                 clientSite,
                 homeSite,
                 budgetClass,
-                topology.computeBudgetMicros(budgetClass, clientSite, homeSite));
+                getTopology(groupId).computeBudgetMicros(budgetClass, clientSite, homeSite),
+                groupId);
+    }
+
+    /** Returns the topology of {@code groupId}, in which a site is dark also if only the group's node is down. */
+    Topology getTopology(String groupId) {
+        FailedNode failure = failedNode;
+        return failure != null && failure.node().storesGroup(groupId) ? failure.topology() : topology;
     }
 
     /** Records a read when it completes, after {@code checkResult} has seen its result. */

@@ -3,6 +3,7 @@ package io.kopra.bench.measure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kopra.api.Shards;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
@@ -81,7 +82,7 @@ class MeasurementTest {
 
     @Test
     void measuresStallAndCatchUp() {
-        OutageObserver observer = new OutageObserver(4, "e", 1, recorder, findings);
+        OutageObserver observer = new OutageObserver(new OutageTarget.WholeSite(4, "e"), 1, recorder, findings);
         recorder.setFilter(observer);
         observer.observeSite(true, SECOND);
         recorder.recordSuccess(createArrival(SECOND, 0, 4), true, 3 * SECOND);
@@ -98,7 +99,7 @@ class MeasurementTest {
                     recorder.drainInterval().total(), new ClusterSnapshot(second * SECOND, List.of(status), 0));
         }
 
-        OutageReport report = observer.createReport(0);
+        OutageReport report = observer.createReport(0, new CpuMeter());
         assertThat(List.of(report.stallSeconds(), report.otherGroupsStallSeconds(), report.catchUpSeconds()))
                 .containsExactly(2.0, 0.1, 3.0);
         assertThat(report.peakLaggingGroupCount()).isEqualTo(200);
@@ -107,8 +108,35 @@ class MeasurementTest {
     }
 
     @Test
+    void countsTheClientsOfAFailedNodesSiteAndSeparatesItsShards() {
+        ShardMap.Builder shardMap = ShardMap.newBuilder();
+        shardMap.addSitesBuilder().setName("a");
+        for (int memberId = 1; memberId <= 2; memberId++) {
+            shardMap.addMembersBuilder().setMemberId(memberId).setNodeName("a" + memberId);
+            shardMap.addShardsBuilder().addMemberIds(memberId);
+        }
+        OutageObserver observer =
+                new OutageObserver(OutageTarget.findNode(shardMap.build(), "a2"), 2, recorder, findings);
+        recorder.setFilter(observer);
+        observer.observeSite(true, SECOND);
+        for (String groupId : List.of("g1", "g2", "g3", "g4")) {
+            Arrival arrival = new Arrival(Operation.DELIVER, SECOND, 0, 0, BudgetClass.WRITE, 0, groupId);
+            recorder.recordSuccess(arrival, true, (2 + Shards.computeShard(groupId, 2)) * SECOND);
+        }
+        observer.observeSite(false, 3 * SECOND);
+        CpuMeter meter = new CpuMeter();
+        addSamples(meter, "a1", 0, 2, 5, 8);
+
+        OutageReport report = observer.createReport(0, meter);
+        assertThat(List.of(report.stallSeconds(), report.otherGroupsStallSeconds()))
+                .containsExactly(2.0, 1.0);
+        assertThat(report.nodeCpuRatios()).containsEntry("a1", 1.5);
+        assertThat(recorder.drainTotals().total().count()).isEqualTo(4);
+    }
+
+    @Test
     void reportsWriteThatIsolatedSiteAcknowledged() {
-        OutageObserver observer = new OutageObserver(4, "e", 1, recorder, findings);
+        OutageObserver observer = new OutageObserver(new OutageTarget.WholeSite(4, "e"), 1, recorder, findings);
         recorder.setFilter(observer);
         observer.observeSite(true, SECOND);
         observer.confirmIsolation(SECOND);
@@ -122,12 +150,12 @@ class MeasurementTest {
 
     @Test
     void countsStallThatEndedBeforeExternalCutWasDetected() {
-        OutageObserver observer = new OutageObserver(4, "e", 1, recorder, findings);
+        OutageObserver observer = new OutageObserver(new OutageTarget.WholeSite(4, "e"), 1, recorder, findings);
         observer.expectLateDetection();
         recorder.setFilter(observer);
         recorder.recordSuccess(createArrival(SECOND, 0, 4), true, 3 * SECOND);
         observer.observeSite(true, 4 * SECOND);
-        assertThat(observer.createReport(0).stallSeconds()).isEqualTo(2);
+        assertThat(observer.createReport(0, new CpuMeter()).stallSeconds()).isEqualTo(2);
     }
 
     /** Adds one status a second, except where the CPU time is -1. */
@@ -151,7 +179,7 @@ class MeasurementTest {
                 .build();
         ReturnPeriods periods =
                 new ReturnPeriods(2, shardMap, RoundTrips.parseList(List.of("a", "b", "c"), "a-b=30,a-c=40,b-c=35"));
-        Arrival read = new Arrival(Operation.FOLDER_COUNTS, 0, 2, 2, BudgetClass.HOME_READ, 25_000).withGroupId("g");
+        Arrival read = new Arrival(Operation.FOLDER_COUNTS, 0, 2, 2, BudgetClass.HOME_READ, 25_000, "g");
 
         periods.recordStatus(
                 NodeStatus.newBuilder().setMemberId(3).setStandbyShardCount(1).build());

@@ -34,7 +34,19 @@ class PeriodSummaryTest {
 
     private static OutageReport createOutage(@Nullable Double healSecond) {
         return new OutageReport(
-                "c", 2.001, healSecond, 0, 0, 0, 0, null, createSummary(0, 0), createSummary(0, 0), List.of());
+                "c",
+                null,
+                2.001,
+                healSecond,
+                0,
+                0,
+                Map.of(),
+                0,
+                0,
+                null,
+                createSummary(0, 0),
+                createSummary(0, 0),
+                List.of());
     }
 
     private static TimelineSecond createSecond(int second, int failedCount) {

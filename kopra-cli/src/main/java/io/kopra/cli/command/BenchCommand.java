@@ -35,8 +35,8 @@ public final class BenchCommand implements KopraCommand {
         Path file = configOption.requireFile();
         BenchRunner runner = new BenchRunner(workload, options, new BenchProgress(terminal));
         LocalCluster cluster = new LocalCluster(file.toAbsolutePath().resolveSibling(""));
-        try (LocalSiteCutter cutter = new LocalSiteCutter(cluster, terminal)) {
-            return describeResult(runner.runBenchmark(file, cluster.hasCluster() ? cutter : null));
+        try (LocalOutageControl outageControl = new LocalOutageControl(cluster, terminal)) {
+            return describeResult(runner.runBenchmark(file, cluster.hasCluster() ? outageControl : null));
         }
     }
 

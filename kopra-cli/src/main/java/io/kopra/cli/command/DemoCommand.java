@@ -73,7 +73,7 @@ public final class DemoCommand implements KopraCommand {
             throws IOException, InterruptedException {
         terminal.printProgress("Each line is one second of mail traffic, with the latency at each site.");
         CommandResult result = BenchCommand.describeResult(
-                runner.runBenchmark(cluster.getClientConfigFile(), new LocalSiteCutter(cluster, terminal)));
+                runner.runBenchmark(cluster.getClientConfigFile(), new LocalOutageControl(cluster, terminal)));
         if (durationSeconds != null || result.error() != null) {
             terminal.printProgress(
                     "For a cluster that stays up, run `kopra demo` without --duration, or `kopra cluster start`.");

@@ -88,6 +88,7 @@ class ArchitectureTest {
                 "write",
                 "watch",
                 "scrub",
+                "erasure",
                 "membership.startup",
                 "membership.copy",
                 "membership",

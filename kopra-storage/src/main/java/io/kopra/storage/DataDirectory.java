@@ -225,6 +225,15 @@ public final class DataDirectory implements Closeable {
         DurableFiles.syncDirectory(getOpenPath());
     }
 
+    /** Returns the directories that {@link #quarantineData} has created and no operator has deleted, sorted. */
+    List<Path> listSetAsideDirectories() throws IOException {
+        return DurableFiles.listNames(getOpenPath()).stream()
+                .filter(name -> name.startsWith(SET_ASIDE_DIRECTORY))
+                .sorted()
+                .map(path::resolve)
+                .toList();
+    }
+
     /** Only an operator deletes data that was set aside, because it may be the only copy of a commit. */
     private String chooseSetAsideName() throws IOException {
         List<String> usedNames = DurableFiles.listNames(getOpenPath());

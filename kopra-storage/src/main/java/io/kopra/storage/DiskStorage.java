@@ -61,7 +61,7 @@ public final class DiskStorage implements Storage, Closeable {
         this.pipeline = pipeline;
         this.ballast = ballast;
         this.checkpointThread = pipeline.createThread("kopra-checkpoint", this::runCheckpoints);
-        this.eraser = new Eraser(engine, store, pipeline::isRunning);
+        this.eraser = new Eraser(directory, engine, store, pipeline::isRunning);
         this.indexWrites = new IndexWriteProbe(directory.createStoreDirectory());
     }
 

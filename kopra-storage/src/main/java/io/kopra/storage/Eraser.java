@@ -1,6 +1,7 @@
 package io.kopra.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,18 +30,23 @@ final class Eraser {
     private static final Duration WRITE_BACK_INTERVAL = Duration.ofMillis(500);
     private static final Duration MAX_WRITE_BACK_INTERVAL = Duration.ofMinutes(1);
 
+    private final DataDirectory directory;
     private final StorageEngine engine;
     private final LocalStore store;
     private final BooleanSupplier isRunning;
     private final BlockingQueue<CompletableFuture<Void>> requests = new LinkedBlockingQueue<>();
 
-    Eraser(StorageEngine engine, LocalStore store, BooleanSupplier isRunning) {
+    Eraser(DataDirectory directory, StorageEngine engine, LocalStore store, BooleanSupplier isRunning) {
+        this.directory = directory;
         this.engine = engine;
         this.store = store;
         this.isRunning = isRunning;
     }
 
-    /** Completes once a pass that began after this call has ended, or with a {@link DiskFullException}. */
+    /**
+     * Completes once a pass that began after this call has ended. It fails with a {@link DiskFullException}, or after the pass
+     * if the data directory has data that was set aside.
+     */
     CompletableFuture<Void> requestErasure() {
         CompletableFuture<Void> request = new CompletableFuture<>();
         requests.add(request);
@@ -66,9 +72,21 @@ final class Eraser {
             requests.drainTo(served);
             try {
                 runPass(writeBack, !served.isEmpty());
-                served.forEach(request -> request.complete(null));
+                completeRequests(served);
             } catch (DiskFullException | CancellationException e) {
                 served.forEach(request -> request.completeExceptionally(e));
+            }
+        }
+    }
+
+    private void completeRequests(List<CompletableFuture<Void>> served) throws IOException {
+        List<Path> paths = directory.listSetAsideDirectories();
+        for (CompletableFuture<Void> request : served) {
+            if (paths.isEmpty()) {
+                request.complete(null);
+            } else {
+                request.completeExceptionally(new IllegalStateException(
+                        "No deletion reaches the data in %s. Delete that once the node is rebuilt".formatted(paths)));
             }
         }
     }

@@ -155,6 +155,20 @@ class DiskStorageTest {
         assertThat(readRow(4)).isEqualTo(TestBatches.createValue(4, 100));
     }
 
+    @Test
+    void erasureFailsUntilDataThatWasSetAsideIsDeleted() throws Exception {
+        writeBatches(1, 100, 0);
+        storage.close();
+        directory.quarantineData("damaged");
+        openStorage();
+        storage.startErasures(this::submitWrites);
+
+        assertThatThrownBy(() -> storage.eraseDeletedData().get()).hasMessageContaining("set-aside");
+
+        DurableFiles.deleteTree(path.resolve("set-aside"));
+        assertThat(storage.eraseDeletedData().get()).isNull();
+    }
+
     /** A rename has the effect of a mount: open files stay in the hidden directory, and the name leads to another. */
     @ParameterizedTest
     @ValueSource(strings = {"", "data", "data/store", "data/pages", "data/wal"})

@@ -1,9 +1,11 @@
 package io.kopra.cli.command;
 
+import io.grpc.MethodDescriptor;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.EraseDeletedDataRequest;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.BackupCreator;
 import io.kopra.backup.ClusterControl;
@@ -21,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -28,10 +32,15 @@ import picocli.CommandLine.Mixin;
         name = "erase-deleted",
         description = {
             "Rewrite the files of every node without deleted data, one site at a time.",
-            "--timeout does not limit that."
+            "It first waits until every voter has applied all earlier deletions.",
+            "--timeout limits only the wait for moving shards and unreachable nodes."
         })
 final class EraseCommand implements KopraCommand {
     private static final Duration NODE_TIMEOUT = Duration.ofDays(2);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    /** The result of {@link #prepareErasure} for the members of {@code shardMap}. */
+    record Preparation(ShardMap shardMap, List<String> failures) {}
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -40,16 +49,31 @@ final class EraseCommand implements KopraCommand {
     public CommandResult runCommand(Terminal terminal) throws Exception {
         try (AdminClient admin = connection.openAdminClient();
                 KopraClient client = new KopraClient(connection.loadConfig())) {
-            ShardMap shardMap = new MembershipAdmin(admin, connection.getTimeout())
-                    .fetchView()
-                    .shardMap();
+            MembershipAdmin membership = new MembershipAdmin(admin, connection.getTimeout());
             List<String> failures = new ArrayList<>();
             try {
                 BackupCreator.releaseEndedBackups(
-                        new ClusterControl(admin, shardMap, connection.getTimeout()), client, terminal::printProgress);
+                        new ClusterControl(admin, membership.fetchView().shardMap(), connection.getTimeout()),
+                        client,
+                        terminal::printProgress);
             } catch (BackupException | KopraException exception) {
                 failures.add(exception.getMessage());
             }
+            terminal.printProgress("Waiting until every voter has applied the earlier deletions");
+            Preparation preparation = prepareErasure(
+                    () -> membership.fetchView().shardMap(),
+                    members -> callMembers(
+                            admin,
+                            members,
+                            AdminGrpc.getPrepareErasureMethod(),
+                            PrepareErasureRequest.getDefaultInstance()),
+                    connection.getTimeout());
+            failures.addAll(preparation.failures());
+            if (!failures.isEmpty()) {
+                terminal.printProgress("The erasure will be incomplete: " + Text.escapeText(failures.getFirst()));
+            }
+            // A shard that moves from now on is copied without the deleted values, so only these members can have any.
+            ShardMap shardMap = preparation.shardMap();
             for (int site = 0; site < shardMap.getSitesCount(); site++) {
                 terminal.printProgress("Erasing in site "
                         + Text.escapeText(shardMap.getSites(site).getName()));
@@ -59,12 +83,48 @@ final class EraseCommand implements KopraCommand {
             if (!failures.isEmpty()) {
                 throw new CommandException(
                         "UNAVAILABLE",
-                        "Deleted data may remain. Repeat the command when every node runs, and no backup does. "
+                        "Deleted data may remain. Repeat the command when `kopra status` shows no problem, and no backup runs. "
                                 + String.join("; ", failures));
             }
             return CommandResult.createSuccess(
                     Map.of("node_count", shardMap.getMembersCount()), "Erased the deleted data of every node");
         }
+    }
+
+    /**
+     * Runs {@code barrier}, which returns its failures, on all members. It is repeated until it succeeds with no change of a
+     * shard's members, or {@code timeout} has passed since the first failure.
+     */
+    static Preparation prepareErasure(
+            Callable<ShardMap> mapFetcher, Function<List<Member>, List<String>> barrier, Duration timeout)
+            throws Exception {
+        Preparation preparation = runBarrier(mapFetcher, barrier);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!preparation.failures().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(RETRY_DELAY);
+            preparation = runBarrier(mapFetcher, barrier);
+        }
+        return preparation;
+    }
+
+    private static Preparation runBarrier(Callable<ShardMap> mapFetcher, Function<List<Member>, List<String>> barrier)
+            throws Exception {
+        ShardMap shardMap = mapFetcher.call();
+        long movingCount = shardMap.getShardsList().stream()
+                .filter(shard -> shard.getJoinsCount() > 0)
+                .count();
+        if (movingCount > 0) {
+            return new Preparation(
+                    shardMap,
+                    List.of(
+                            "%d shards are moving or being rebuilt, and no deletion reaches their former and joining voters"
+                                    .formatted(movingCount)));
+        }
+        List<String> failures = barrier.apply(shardMap.getMembersList());
+        if (failures.isEmpty() && !mapFetcher.call().getShardsList().equals(shardMap.getShardsList())) {
+            return new Preparation(shardMap, List.of("The voters of a shard have changed during the command"));
+        }
+        return new Preparation(shardMap, failures);
     }
 
     /** No deletion reaches the shards that a member keeps after its release from them. */
@@ -81,15 +141,14 @@ final class EraseCommand implements KopraCommand {
         List<Member> members = shardMap.getMembersList().stream()
                 .filter(member -> member.getSite() == site)
                 .toList();
-        return admin
-                .callMembers(
-                        members,
-                        address -> admin.callMethod(
-                                address,
-                                AdminGrpc.getEraseDeletedDataMethod(),
-                                EraseDeletedDataRequest.getDefaultInstance(),
-                                NODE_TIMEOUT))
-                .stream()
+        return callMembers(
+                admin, members, AdminGrpc.getEraseDeletedDataMethod(), EraseDeletedDataRequest.getDefaultInstance());
+    }
+
+    /** Returns the failures. */
+    private static <Q> List<String> callMembers(
+            AdminClient admin, List<Member> members, MethodDescriptor<Q, ?> method, Q request) {
+        return admin.callMembers(members, address -> admin.callMethod(address, method, request, NODE_TIMEOUT)).stream()
                 .map(AdminClient.NodeResult::failure)
                 .filter(Objects::nonNull)
                 .toList();

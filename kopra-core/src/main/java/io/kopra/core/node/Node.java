@@ -20,6 +20,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Network;
+import io.kopra.core.erasure.ErasureBarrier;
 import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.model.NodeSettings;
@@ -268,6 +269,11 @@ public final class Node implements CallHandler {
     /** Returns whether this node has removed the deleted data that release 0.2.0 may have kept in live rows. */
     public boolean hasCollectedLeftovers() {
         return running != null && running.hasCollectedLeftovers();
+    }
+
+    /** See {@link ErasureBarrier#requestPass}. Throws {@link KopraException} if the node is not running. */
+    public void prepareErasure(Consumer<@Nullable String> onFinished) {
+        getRunningNode().getRoles().erasureBarrier.requestPass(onFinished);
     }
 
     /** Returns the status, without the CPU time. */

@@ -31,6 +31,8 @@ import io.kopra.core.coordinator.LongestLease;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.coordinator.Takeovers;
+import io.kopra.core.erasure.ErasureBarrier;
+import io.kopra.core.erasure.ErasureResponder;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.BatchFollower;
 import io.kopra.core.paxos.Elections;
@@ -101,6 +103,8 @@ final class Roles {
     final WritePipeline writes;
     final BackgroundRepair backgroundRepair;
     final Scrubber scrubber;
+    final ErasureBarrier erasureBarrier;
+    private final ErasureResponder erasureResponder;
     final BulkPacer bulkPacer;
     final DeadLetterCounts deadLetters;
     final OutboxDispatcher outboxes;
@@ -260,6 +264,8 @@ final class Roles {
                 replicaLog,
                 learner,
                 new UploadCollector(runtime, localVoter, replicas, this::submitCall));
+        erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention);
+        erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
         legacyErasureMigration = new LegacyErasureMigration(
                 runtime, localVoter, replicas, peerRecords, snapshotReceiver::dropPartialRows, this::submitCall);
@@ -409,6 +415,8 @@ final class Roles {
             case POSITION_REPLY -> currentReads.handleReply(replica, voters, site, message.getPositionReply());
             case SNAPSHOT_REQUEST -> snapshotSender.handleRequest(replica, site, message.getSnapshotRequest());
             case SNAPSHOT_CHUNK -> snapshotReceiver.handleChunk(replica, site, message.getSnapshotChunk());
+            case ERASURE_QUERY -> erasureResponder.handleQuery(replica, voters, site, message.getErasureQuery());
+            case ERASURE_REPLY -> erasureBarrier.handleReply(replica, site, message.getErasureReply());
             case SCRUB -> scrubber.handleMessage(replica, site, message.getScrub());
             case KIND_NOT_SET -> {}
         }
@@ -493,6 +501,8 @@ final class Roles {
         liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();
         scrubber.runTick();
+        erasureBarrier.runTick();
+        erasureResponder.runTick();
         beforeImageCollector.runTick();
         legacyErasureMigration.runTick();
         deadLetters.runTick();

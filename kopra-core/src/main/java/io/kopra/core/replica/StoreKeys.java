@@ -7,7 +7,9 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.model.InvariantViolationError;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The layout of the store's keys. docs/storage.md lists it. */
@@ -102,6 +104,14 @@ public final class StoreKeys {
             return true;
         });
         return values;
+    }
+
+    /** Reads up to {@code limit} keys of HEADERS from {@code startKey} up to, and excluding, {@code endKey}. Blocks. */
+    public static List<ByteString> readGroupKeys(
+            StoreSnapshot snapshot, ByteString startKey, ByteString endKey, int limit) {
+        List<ByteString> keys = new ArrayList<>();
+        snapshot.scanRange(Table.HEADERS, startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < limit);
+        return keys;
     }
 
     public static ByteString encodeLong(long value) {

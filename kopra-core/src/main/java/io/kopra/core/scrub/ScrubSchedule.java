@@ -2,14 +2,11 @@ package io.kopra.core.scrub;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
-import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.environment.Table;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -93,7 +90,7 @@ final class ScrubSchedule {
 
     private void scanHeaders(ByteString startKey, ByteString dueKey) {
         ByteString endKey = Collections.max(List.of(startKey, dueKey), ByteString.unsignedLexicographicalComparator());
-        runtime.queryStore(snapshot -> readKeys(snapshot, startKey, endKey), keys -> {
+        runtime.queryStore(snapshot -> StoreKeys.readGroupKeys(snapshot, startKey, endKey, PAGE_GROUPS), keys -> {
             isScanning = false;
             keys.forEach(key -> dueGroupIds.add(StoreKeys.parseGroupId(key)));
             if (keys.size() == PAGE_GROUPS) {
@@ -103,13 +100,6 @@ final class ScrubSchedule {
                 nextScanNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
             }
         });
-    }
-
-    private static List<ByteString> readKeys(StoreSnapshot snapshot, ByteString startKey, ByteString endKey) {
-        List<ByteString> keys = new ArrayList<>();
-        snapshot.scanRange(
-                Table.HEADERS, startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < PAGE_GROUPS);
-        return keys;
     }
 
     /** Returns the key below which every group of this pass is due. */

@@ -20,6 +20,8 @@ import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PrepareErasureRequest;
+import io.kopra.api.proto.PrepareErasureResponse;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
@@ -120,6 +122,20 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     @Override
     public void runBackupTask(BackupTask task, StreamObserver<BackupTaskResult> responses) {
         backupTasks.startTask(task, (ServerCallStreamObserver<BackupTaskResult>) responses);
+    }
+
+    @Override
+    public void prepareErasure(PrepareErasureRequest request, StreamObserver<PrepareErasureResponse> responses) {
+        runOnLoop(
+                Priority.CONTROL,
+                responses,
+                onResult -> node.prepareErasure(failure -> {
+                    if (failure == null) {
+                        onResult.accept(PrepareErasureResponse.getDefaultInstance());
+                    } else {
+                        sendError(responses, Status.UNAVAILABLE, failure);
+                    }
+                }));
     }
 
     @Override

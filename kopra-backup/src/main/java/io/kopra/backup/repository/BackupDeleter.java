@@ -5,12 +5,15 @@ import io.kopra.api.proto.GarbageList;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.storage.ObjectStore;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record BackupDeleter(Repository repository) {
     private static final int MAX_CONCURRENT_DELETES = 32;
 
-    /** {@code keptPacksReason} is null unless a later delete has to remove the unused packs. */
+    /** {@code keptPacksReason} is null unless a later delete has to remove unused packs or remnants. */
     public record Result(int deletedPackCount, @Nullable String keptPacksReason) {}
 
     public Result deleteBackup(String backupId) {
@@ -77,16 +80,18 @@ public record BackupDeleter(Repository repository) {
                         "UNAVAILABLE", "Backup %s finished during its delete; repeat the delete".formatted(backupId));
             }
         }
-        int packCount;
+        int packCount = 0;
         try {
-            packCount = removeUnusedPacks();
+            Set<Long> removedPackIds = removeUnusedPacks();
+            packCount = removedPackIds.size();
+            deleteObjects(backupIds.stream().map(backupId -> Repository.FINISHED + "/" + backupId));
+            removeRemnants(removedPackIds);
         } catch (BackupException exception) {
             if (Thread.currentThread().isInterrupted()) {
                 throw exception;
             }
-            return new Result(0, exception.getMessage());
+            return new Result(packCount, exception.getMessage());
         }
-        deleteObjects(backupIds.stream().map(backupId -> Repository.FINISHED + "/" + backupId));
         deleteObjects(markedIds.stream()
                 .filter(markedId ->
                         backupIds.contains(markedId) || !catalog.ids().contains(markedId))
@@ -149,8 +154,45 @@ public record BackupDeleter(Repository repository) {
                 .map(IndexName::formatName));
     }
 
-    /** Returns their number. Throws {@link BackupException} before it removes any, if it is in doubt. */
-    private int removeUnusedPacks() {
+    /** Removes the remnants of packs and indexes, except those from which an operator can repair a backup. */
+    private void removeRemnants(Set<Long> removedPackIds) {
+        try {
+            List<ObjectStore.Remnant> remnants = Stream.of(Repository.INDEXES, Repository.PACKS)
+                    .flatMap(directoryName -> repository.store().listRemnants(directoryName).stream())
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (remnants.isEmpty()) {
+                return;
+            }
+            // After the listing, so that no listed temporary file belongs to a running backup.
+            Repository.Catalog catalog = repository.readCatalog();
+            checkNoBackupIsRunning(catalog);
+            Set<Long> unusedIds = remnants.stream()
+                    .flatMap(remnant -> Repository.parsePackId(remnant.name()).stream())
+                    .collect(Collectors.toCollection(HashSet::new));
+            if (!removedPackIds.containsAll(unusedIds)) {
+                excludeUsedPacks(unusedIds, new HashSet<>());
+            }
+            remnants.removeIf(remnant -> {
+                IndexName index = IndexName.parseName(remnant.name());
+                return index != null
+                        ? catalog.ids().contains(index.backupId())
+                        : !Repository.parsePackId(remnant.name())
+                                .map(unusedIds::contains)
+                                .orElse(true);
+            });
+            ConcurrentTasks.runForEach(
+                    remnants,
+                    MAX_CONCURRENT_DELETES,
+                    remnant -> remnant.deleter().run());
+        } catch (UncheckedIOException exception) {
+            throw new BackupException(
+                    "IO_ERROR",
+                    "Old versions or temporary files of packs and indexes may remain: " + exception.getMessage());
+        }
+    }
+
+    /** Returns their ids. Throws {@link BackupException} before it removes any, if it is in doubt. */
+    private Set<Long> removeUnusedPacks() {
         // Before the packs, so that a pack that they name and that is not listed is gone for good.
         List<Long> earlierListIds = repository.listNumbers(Repository.GARBAGE);
         List<Long> damagedPackIds = repository.listNumbers(Repository.DAMAGED);
@@ -176,7 +218,7 @@ public record BackupDeleter(Repository repository) {
         deleteObjects(earlierListIds.stream()
                 .filter(listId -> isObsolete(listId, remainingIds))
                 .map(listId -> Repository.formatNumberedName(Repository.GARBAGE, listId)));
-        return unusedIds.size();
+        return unusedIds;
     }
 
     /** Removes from {@code packIds} each pack that a backup uses, or with which one can still finish. */

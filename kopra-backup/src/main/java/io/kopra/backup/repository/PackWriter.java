@@ -1,5 +1,6 @@
 package io.kopra.backup.repository;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.proto.ChunkExtent;
@@ -12,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Compresses chunks and stores them in packs. They are durable after {@link #flushPack}. Thread-safe. */
+/** Compresses and encrypts chunks, and stores them in packs. They are durable after {@link #flushPack}. Thread-safe. */
 public final class PackWriter {
     /** Large enough to make the cost of a request small, and small enough to be buffered on a node's heap. */
     private static final int PACK_BYTES = 4 << 20;
@@ -49,14 +50,20 @@ public final class PackWriter {
     /** Stores {@code frames} next to each other, so that one request reads them. */
     List<ChunkExtent> writeFrames(List<byte[]> frames) {
         List<ChunkExtent> extents = new ArrayList<>();
+        List<ByteString> keys =
+                frames.stream().map(_ -> FrameCipher.generateKey()).toList();
+        List<byte[]> encryptedFrames = Streams.zip(keys.stream(), frames.stream(), FrameCipher::applyKey)
+                .toList();
         Pack fullPack;
         synchronized (this) {
-            for (byte[] frame : frames) {
+            for (int index = 0; index < keys.size(); index++) {
+                byte[] frame = encryptedFrames.get(index);
                 extents.add(ChunkExtent.newBuilder()
                         .setPackId(packId)
                         .setOffset(content.size())
                         .setLength(frame.length)
                         .setChecksum(Frames.computeChecksum(frame))
+                        .setKey(keys.get(index))
                         .build());
                 content = content.concat(UnsafeByteOperations.unsafeWrap(frame));
                 checksum.update(frame);

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code started/BACKUP}: the manifest without totals, before the backup's other objects.
  *   <li>{@code ids/BACKUP}: a marker that a delete removes last, so that it can be repeated without a tombstone.
- *   <li>{@code packs/XX/PACK}: chunks and chunk lists of any groups.
+ *   <li>{@code packs/XX/PACK}: chunks and chunk lists of any groups. See {@link FrameCipher}.
  *   <li>{@code indexes/BACKUP.INDEX.PARTITION}: where each group of a run of shards has its chunks.
  *   <li>{@code finished/BACKUP}: the manifest, which names its indexes.
  *   <li>{@code deleted/BACKUP}: a tombstone. The backup no longer exists, whichever of its objects do.
@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public record Repository(ObjectStore store) implements AutoCloseable {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     static final String STARTED = "started";
     static final String FINISHED = "finished";
@@ -213,8 +213,13 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         return manifest;
     }
 
+    /** Removes the index again if its backup has a tombstone, because that delete may not have listed it. */
     public void putIndex(PartitionIndex index) {
-        putMessage(IndexName.getName(index).formatName(), index);
+        String name = IndexName.getName(index).formatName();
+        putMessage(name, index);
+        if (!(store instanceof ZipStore) && hasObject(DELETED, index.getBackupId())) {
+            store.deleteObject(name);
+        }
     }
 
     /** Returns the indexes of all backups, including those of attempts that no manifest names. */
@@ -274,7 +279,16 @@ public record Repository(ObjectStore store) implements AutoCloseable {
             if (Frames.computeChecksum(frame) != extent.getChecksum()) {
                 throw reportDamage(packId, "checksum mismatch at offset " + extent.getOffset());
             }
-            verifiedFrames.add(frame);
+            verifiedFrames.add(
+                    switch (extent.getKey().size()) {
+                        case 0 -> frame;
+                        case FrameCipher.KEY_BYTES -> FrameCipher.applyKey(extent.getKey(), frame);
+                        default ->
+                            throw BackupException.createDamageException(
+                                    store,
+                                    "a chunk has a key of %d bytes"
+                                            .formatted(extent.getKey().size()));
+                    });
         }
         return verifiedFrames;
     }
@@ -345,9 +359,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     Map<Long, Long> listPackSizes() {
         Map<Long, Long> sizes = new HashMap<>();
         store.visitObjects(
-                PACKS,
-                (name, sizeBytes) -> parseNumber(name, Repository::formatPackName)
-                        .ifPresent(packId -> sizes.put(packId, sizeBytes)));
+                PACKS, (name, sizeBytes) -> parsePackId(name).ifPresent(packId -> sizes.put(packId, sizeBytes)));
         return sizes;
     }
 
@@ -356,6 +368,11 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         return store.listNames(directoryName).stream()
                 .flatMap(name -> parseNumber(name, number -> formatNumberedName(directoryName, number)).stream())
                 .toList();
+    }
+
+    /** Returns nothing unless {@code name} is that of a pack. */
+    static Optional<Long> parsePackId(String name) {
+        return parseNumber(name, Repository::formatPackName);
     }
 
     /** Returns nothing for a foreign object. */

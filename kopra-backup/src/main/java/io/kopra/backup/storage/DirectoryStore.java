@@ -21,6 +21,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -29,6 +31,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,7 @@ final class DirectoryStore implements ObjectStore {
     static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(90);
 
     private static final String TEMPORARY_SUFFIX = ".partial";
+    private static final Pattern TEMPORARY_NAME = Pattern.compile(".*/\\.[^/]+" + Pattern.quote(TEMPORARY_SUFFIX));
     private static final int MAX_CONCURRENT_OPERATIONS = 64;
 
     private interface FileOperation<T> {
@@ -116,6 +121,20 @@ final class DirectoryStore implements ObjectStore {
 
     @Override
     public void visitObjects(String directoryName, ObjLongConsumer<String> visitor) {
+        visitFiles(directoryName, name -> !name.endsWith(TEMPORARY_SUFFIX), visitor);
+    }
+
+    @Override
+    public List<Remnant> listRemnants(String directoryName) {
+        List<Remnant> remnants = new ArrayList<>();
+        visitFiles(
+                directoryName,
+                TEMPORARY_NAME.asMatchPredicate(),
+                (name, _) -> remnants.add(new Remnant(name, () -> deleteObject(name))));
+        return remnants;
+    }
+
+    private void visitFiles(String directoryName, Predicate<String> isIncluded, ObjLongConsumer<String> visitor) {
         callFileSystem(
                 directoryName,
                 progressListener -> Files.walkFileTree(
@@ -130,7 +149,7 @@ final class DirectoryStore implements ObjectStore {
                                     throw new IOException("The target of link " + file + " is unreadable");
                                 }
                                 String name = root.relativize(file).toString();
-                                if (!name.endsWith(TEMPORARY_SUFFIX)) {
+                                if (isIncluded.test(name)) {
                                     recordDirectory(name);
                                     visitor.accept(name, attributes.size());
                                 }

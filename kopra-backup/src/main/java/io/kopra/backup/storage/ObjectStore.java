@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * {@code toString} names the location, without credentials.
  */
 public interface ObjectStore extends AutoCloseable {
+    /** Stored bytes that belong to no object: the old versions of the deleted object {@code name}, or a temporary file. */
+    record Remnant(String name, Runnable deleter) {}
+
     static ObjectStore openStore(RepositoryLocation location) {
         return switch (location.getKindCase()) {
             case DIRECTORY -> new DirectoryStore(Path.of(location.getDirectory()), DirectoryStore.OPERATION_TIMEOUT);
@@ -53,6 +56,14 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Deletes the object durably. Does nothing if there is no such object. */
     void deleteObject(String name);
+
+    /**
+     * Returns the remnants under {@code directoryName}, including those of writes in progress. Call it after a {@link
+     * #deleteObject}, whose response shows whether a bucket is versioned.
+     */
+    default List<Remnant> listRemnants(String directoryName) {
+        return List.of();
+    }
 
     @Override
     void close();

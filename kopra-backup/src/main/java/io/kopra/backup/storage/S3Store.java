@@ -1,11 +1,15 @@
 package io.kopra.backup.storage;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.S3Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
@@ -29,6 +33,10 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -49,6 +57,7 @@ final class S3Store implements ObjectStore {
     private final S3Client client;
     private final String bucket;
     private final String prefix;
+    private volatile boolean isVersioned;
 
     S3Store(S3Location location, Duration uploadTimeout) {
         this.uploadTimeout = uploadTimeout;
@@ -184,9 +193,48 @@ final class S3Store implements ObjectStore {
 
     @Override
     public void deleteObject(String name) {
-        callServer(
+        DeleteObjectResponse response = callServer(
                 name,
                 () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+        if (Boolean.TRUE.equals(response.deleteMarker())) {
+            isVersioned = true;
+        }
+    }
+
+    @Override
+    public List<Remnant> listRemnants(String directoryName) {
+        if (!isVersioned) {
+            return List.of();
+        }
+        ListMultimap<String, String> versionIdsByKey = ArrayListMultimap.create();
+        List<DeleteMarkerEntry> markers = new ArrayList<>();
+        ListObjectVersionsRequest.Builder request =
+                ListObjectVersionsRequest.builder().bucket(bucket).prefix(prefix + directoryName + "/");
+        ListObjectVersionsResponse page;
+        do {
+            page = callServer(directoryName, () -> client.listObjectVersions(request.build()));
+            page.versions().stream()
+                    .filter(version -> !version.isLatest())
+                    .forEach(version -> versionIdsByKey.put(version.key(), version.versionId()));
+            markers.addAll(page.deleteMarkers());
+            request.keyMarker(page.nextKeyMarker()).versionIdMarker(page.nextVersionIdMarker());
+        } while (Boolean.TRUE.equals(page.isTruncated()));
+        // The markers are deleted last, because the object would reappear without them.
+        markers.forEach(marker -> versionIdsByKey.put(marker.key(), marker.versionId()));
+        return markers.stream()
+                .filter(DeleteMarkerEntry::isLatest)
+                .map(marker -> marker.key().substring(prefix.length()))
+                .map(name -> new Remnant(name, () -> deleteVersions(name, versionIdsByKey.get(prefix + name))))
+                .toList();
+    }
+
+    private void deleteVersions(String name, List<String> versionIds) {
+        for (String versionId : versionIds) {
+            callServer(
+                    name,
+                    () -> client.deleteObject(
+                            request -> request.bucket(bucket).key(prefix + name).versionId(versionId)));
+        }
     }
 
     @Override

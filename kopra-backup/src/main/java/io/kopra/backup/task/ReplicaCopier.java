@@ -49,24 +49,46 @@ record ReplicaCopier(
             ByteString pageToken = firstChunk.getNextPageToken();
             // The reservation covers one chunk at a time.
             firstChunk = null;
-            while (!pageToken.isEmpty()) {
-                pageToken = copyChunk(view, pageToken, list);
-            }
+            copyRemainingChunks(view, pageToken, list);
             list.finishList(view.getHead(), entry);
             return entry.build();
         }
     }
 
+    private void copyRemainingChunks(TaskHost.GroupView view, ByteString firstPageToken, ChunkListWriter list) {
+        ByteString pageToken = firstPageToken;
+        ListedChunk unchanged = findUnchangedChunk(view, pageToken, list);
+        while (!pageToken.isEmpty()) {
+            // A chunk's next_page_token is the first key of the next chunk, so it may be a deleted key if that one
+            // changed.
+            ListedChunk nextUnchanged =
+                    unchanged == null ? null : findUnchangedChunk(view, unchanged.getNextPageToken(), list);
+            if (unchanged != null
+                    && (nextUnchanged != null || unchanged.getNextPageToken().isEmpty())) {
+                list.reuseChunk(unchanged);
+                pageToken = unchanged.getNextPageToken();
+                unchanged = nextUnchanged;
+            } else {
+                pageToken = copyChunk(view, pageToken, list);
+                unchanged = findUnchangedChunk(view, pageToken, list);
+            }
+        }
+    }
+
+    /** Returns the base chunk that starts at {@code pageToken}, if its fingerprint shows that its rows are unchanged. */
+    private static @Nullable ListedChunk findUnchangedChunk(
+            TaskHost.GroupView view, ByteString pageToken, ChunkListWriter list) {
+        ListedChunk base = pageToken.isEmpty() ? null : list.findBaseChunk(pageToken);
+        return base != null
+                        && base.hasFingerprint()
+                        && view.computeFingerprint(pageToken, base.getNextPageToken())
+                                .equals(OptionalLong.of(base.getFingerprint()))
+                ? base
+                : null;
+    }
+
     /** Returns the token of the next chunk. */
     private ByteString copyChunk(TaskHost.GroupView view, ByteString pageToken, ChunkListWriter list) {
-        ListedChunk base = list.findBaseChunk(pageToken);
-        if (base != null
-                && base.hasFingerprint()
-                && view.computeFingerprint(pageToken, base.getNextPageToken())
-                        .equals(OptionalLong.of(base.getFingerprint()))) {
-            list.reuseChunk(base);
-            return base.getNextPageToken();
-        }
         GroupChunk chunk = readChunk(view, pageToken);
         list.addChunk(chunk, view.computeFingerprint(pageToken, chunk.getNextPageToken()));
         return chunk.getNextPageToken();

@@ -166,6 +166,17 @@ class CommitProtocolTest {
     }
 
     @Test
+    void lateIndexOfADeletedBackupIsRemoved() {
+        BackupManifest started = createManifest(NEW_ID, BASE_ID);
+        repository.startBackup(started);
+        deleteBackup(repository, NEW_ID);
+
+        copyPartition(repository, started, 0, null);
+
+        assertThat(store.listNames("indexes")).noneMatch(name -> name.contains(NEW_ID));
+    }
+
+    @Test
     void lateManifestOfADeletedBackupIsIgnored() {
         BackupManifest started = createManifest(NEW_ID, BASE_ID);
         repository.startBackup(started);

@@ -13,7 +13,9 @@ import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ZipStore;
+import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.ExitStatus;
 import io.kopra.cli.framework.Json;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
@@ -86,6 +88,22 @@ public final class BackupCommand {
         BackupVerifier.verifyBackup(backup, runner, terminal::printProgress);
         Summary summary = new Summary(backup.getManifest(), true);
         return CommandResult.createSuccess(summary, summary.formatText() + ". It is intact");
+    }
+
+    /** Returns a failure if the repository keeps data of the deleted backups, which {@code subject} names. */
+    static CommandResult describeDeletion(BackupDeleter.Result deletion, Object details, String subject) {
+        JsonObject json = Json.convertToObject(details);
+        json.asMap().putAll(Json.convertToObject(deletion).asMap());
+        CommandResult result = CommandResult.createSuccess(
+                json, "Deleted %s and %,d packs".formatted(subject, deletion.deletedPackCount()));
+        String reason = deletion.keptPacksReason();
+        return reason == null
+                ? result
+                : result.withError(
+                        ExitStatus.FAILURE,
+                        new CommandError(
+                                "DATA_RETAINED",
+                                "Deleted data stays in the repository until a later delete removes it. " + reason));
     }
 
     @Command(
@@ -193,16 +211,10 @@ public final class BackupCommand {
         @Override
         public CommandResult runCommand(Terminal terminal) {
             try (Repository repository = options.openRepository()) {
-                BackupDeleter.Result result = new BackupDeleter(repository).deleteBackup(backupId);
-                String text = "Deleted backup %s and %,d packs".formatted(backupId, result.deletedPackCount());
-                String reason = result.keptPacksReason();
-                JsonObject json = Json.convertToObject(result);
-                json.addProperty("backup_id", backupId);
-                return CommandResult.createSuccess(
-                        json,
-                        reason == null
-                                ? text
-                                : Text.escapeText("%s. A later delete frees its space: %s".formatted(text, reason)));
+                return describeDeletion(
+                        new BackupDeleter(repository).deleteBackup(backupId),
+                        Map.of("backup_id", backupId),
+                        "backup " + backupId);
             }
         }
     }

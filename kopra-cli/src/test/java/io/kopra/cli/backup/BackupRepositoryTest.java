@@ -20,6 +20,7 @@ import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.Row;
@@ -46,6 +47,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -204,6 +206,81 @@ class BackupRepositoryTest {
         cluster.runOffline(0, "verify", repository);
         cluster.runBackupCommand(0, "restore", repository, "--group=mailbox", "--target-group=copy");
         assertThat(readRows("copy").equals(readRows("mailbox"))).isTrue();
+    }
+
+    @Test
+    void deletedDataIsUnrecoverableOnceTheEarlierBackupsAreDeleted() throws IOException {
+        Random random = new Random(1);
+        putRandomRows(random, IntStream.range(0, 200));
+        List<Row> oldRows = readRows("mailbox");
+        ACCOUNTS.forEach(account ->
+                writeRow(account, Mutations.createPut(encodeText("note"), encodeText("secret of " + account + ";"))));
+        JsonObject earlier = cluster.runBackupCommand(0, "create", repository);
+        writeRow("account2", Mutations.createPut(encodeText("note"), encodeText("only in the stopped backup")));
+        assertThatThrownBy(() -> createBackup(() -> {
+                    throw new IllegalStateException("stopped");
+                }))
+                .hasMessage("stopped");
+        List<ByteString> deletedValues = List.of(
+                encodeText("secret of account1;"),
+                encodeText("secret of account2;"),
+                encodeText("only in the stopped backup"),
+                oldRows.get(50).getValue(),
+                oldRows.get(150).getValue());
+        assertThat(deletedValues).allMatch(new RecoverableData(root)::containsBytes);
+
+        client.deleteGroup("account1", TIMEOUT).requireCommitted();
+        writeRow("account2", Mutations.createDelete(encodeText("note")));
+        writeRow("mailbox", Mutations.createDelete(oldRows.get(50).getKey()));
+        putRandomRows(random, IntStream.of(150));
+        JsonObject later = cluster.runBackupCommand(0, "create", repository);
+        cluster.runOffline(0, "delete", repository, formatIdOption(earlier));
+
+        RecoverableData data = new RecoverableData(root);
+        assertThat(deletedValues).noneMatch(data::containsBytes);
+        assertThat(List.of(encodeText("secret of account3;"), oldRows.get(51).getValue()))
+                .allMatch(data::containsBytes);
+        assertThat(later.get("written_bytes").getAsLong())
+                .isLessThan(later.get("size_bytes").getAsLong() / 2);
+    }
+
+    /** Each row fills a chunk, so its key is the {@code next_page_token} of the previous chunk. */
+    @Test
+    void reusedChunkKeepsNoKeyOfADeletedRow() throws IOException {
+        for (int index = 0; index < 9; index++) {
+            writeRow(
+                    "mailbox",
+                    Mutations.createPut(encodeText("subject" + index), ByteString.copyFrom(new byte[70_000])));
+        }
+        JsonObject earlier = cluster.runBackupCommand(0, "create", repository);
+        writeRow("mailbox", Mutations.createDelete(encodeText("subject5")));
+
+        cluster.runBackupCommand(0, "create", repository);
+        cluster.runOffline(0, "delete", repository, formatIdOption(earlier));
+
+        RecoverableData data = new RecoverableData(root);
+        assertThat(data.containsBytes(encodeText("subject4"))).isTrue();
+        assertThat(data.containsBytes(encodeText("subject5"))).isFalse();
+    }
+
+    @Test
+    void deleteThatKeepsPacksFails() throws IOException {
+        JsonObject earlier = cluster.runBackupCommand(0, "create", repository);
+        cluster.runBackupCommand(0, "create", repository, "--full");
+        invertBit(Collections.max(listFiles(root.resolve("indexes"))));
+
+        assertThat(cluster.runOffline(1, "delete", repository, formatIdOption(earlier))
+                        .toString())
+                .contains("DATA_RETAINED", "kept_packs_reason");
+    }
+
+    private void writeRow(String groupId, Mutation mutation) {
+        client.commitWrites(groupId, Writes.newBuilder().addMutations(mutation).build(), TIMEOUT)
+                .requireCommitted();
+    }
+
+    private static ByteString encodeText(String text) {
+        return ByteString.copyFromUtf8(text);
     }
 
     private void putRandomRows(Random random, IntStream indexes) {

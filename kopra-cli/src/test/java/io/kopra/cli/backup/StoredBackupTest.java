@@ -82,6 +82,8 @@ class StoredBackupTest {
         cluster.runBackupCommand(0, "restore", repository, idOptions.getLast(), "--all");
 
         checkNewerState();
+        cluster.runOffline(0, "delete", repository, idOptions.getLast());
+        assertThat(listFiles(source)).noneMatch(file -> Files.exists(root.resolve(source.relativize(file))));
     }
 
     private void checkNewerState() {

@@ -160,6 +160,9 @@ public final class OutageObserver implements Recorder.Filter {
                 }
             });
         }
+        if (target instanceof OutageTarget.SingleNode node) {
+            ratios.remove(node.member().getNodeName());
+        }
         return ratios;
     }
 

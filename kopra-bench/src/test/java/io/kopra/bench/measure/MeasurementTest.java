@@ -126,11 +126,12 @@ class MeasurementTest {
         observer.observeSite(false, 3 * SECOND);
         CpuMeter meter = new CpuMeter();
         addSamples(meter, "a1", 0, 2, 5, 8);
+        addSamples(meter, "a2", 0, 2, -1, 1);
 
         OutageReport report = observer.createReport(0, meter);
         assertThat(List.of(report.stallSeconds(), report.otherGroupsStallSeconds()))
                 .containsExactly(2.0, 1.0);
-        assertThat(report.nodeCpuRatios()).containsEntry("a1", 1.5);
+        assertThat(report.nodeCpuRatios()).containsOnlyKeys("a1").containsValue(1.5);
         assertThat(recorder.drainTotals().total().count()).isEqualTo(4);
     }
 

@@ -74,7 +74,7 @@ public record ClusterStatus(
                 boolean isJoining = (shard.getJoiningSites() & (1 << site)) != 0;
                 if (node != null && node.isVoting() && !isJoining) {
                     voterCount++;
-                    isFullyReplicated &= node.problems().isEmpty();
+                    isFullyReplicated &= node.isReplicated();
                 }
             }
             minVoterCount = Math.min(minVoterCount, voterCount);

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * @param state {@code running}, {@code starting}, {@code empty} or {@code unreachable}
  * @param isVoting it runs as the member that the shard map names, can write to its disk, and reaches a majority
  * @param unreadChangeCount the part of {@code laggingGroupCount} that counts changes, several for each group
- * @param problems why it is not fully replicated; empty if it is
+ * @param problems why it is not {@code isReplicated}, and then the findings that leave its replication intact
  */
 public record NodeSummary(
         String name,
@@ -32,6 +32,7 @@ public record NodeSummary(
         String state,
         boolean isLive,
         boolean isVoting,
+        boolean isReplicated,
         int incarnation,
         int shardCount,
         long laggingGroupCount,
@@ -72,7 +73,7 @@ public record NodeSummary(
             if (status.getIsDiskFull()) {
                 problems.add("disk is full");
             }
-            problems.addAll(status.getProblemsList());
+
         } else if (!isMember) {
             problems.add("runs as member %d of cluster %s".formatted(status.getMemberId(), status.getClusterId()));
         } else {
@@ -85,6 +86,8 @@ public record NodeSummary(
             problems.add(
                     "given up by force-start; is rebuilt once each of its shards has a running majority without it");
         }
+        boolean isReplicated = problems.isEmpty();
+        addFindings(problems, status);
         return new NodeSummary(
                 member.getNodeName(),
                 shardMap.getSites(member.getSite()).getName(),
@@ -99,6 +102,7 @@ public record NodeSummary(
                         && status.getStoreStall().isEmpty()
                         && !status.getIsDiskFull()
                         && !isCutOff(shardMap, status),
+                isReplicated,
                 status.getIncarnation(),
                 status.getShardCount(),
                 status.getLaggingGroupCount(),
@@ -172,6 +176,12 @@ public record NodeSummary(
         addPeerProblem(problems, status, "no grant from ", peer -> !peer.getHasGrant());
         addPeerProblem(problems, status, "no direct link to ", PeerStatus::getIsRelayed);
         addPeerProblem(problems, status, "change backlog for ", PeerStatus::getHasChangeBacklog);
+    }
+
+    private static void addFindings(List<String> problems, NodeStatus status) {
+        problems.addAll(status.getProblemsList());
+        status.getUnscrubbedGroupIdsList()
+                .forEach(groupId -> problems.add("the scrubber cannot compare group " + groupId));
     }
 
     private static void addPeerProblem(

@@ -126,6 +126,19 @@ class ClusterStatusTest {
     }
 
     @Test
+    void listsFindingsOfAFullyReplicatedCluster() {
+        ClusterStatus status = summarizeCluster(
+                SHARD_MAP,
+                Set.of(),
+                node -> node.addProblems("a fault of the host").addUnscrubbedGroupIds("alice"));
+
+        assertThat(status.isFullyReplicated()).isTrue();
+        assertThat(status.nodes())
+                .flatMap(NodeSummary::problems)
+                .containsExactly("a fault of the host", "the scrubber cannot compare group alice");
+    }
+
+    @Test
     void countsVotersPerShard() {
         ClusterStatus differentShards = summarizeCluster(SHARD_MAP, Set.of("a1", "b2"), _ -> {});
 

@@ -64,6 +64,7 @@ final class Inspector {
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         runtime.environment().clock().getWallMillis()))
                 .addAllDivergences(roles.scrubber.getDivergences())
+                .addAllUnscrubbedGroupIds(roles.scrubber.listSkippedGroupIds())
                 .setIsWalStalled(batches.isWalStalled())
                 .setStoreStall(batches.getStoreStall())
                 .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())

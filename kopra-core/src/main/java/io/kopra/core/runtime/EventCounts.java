@@ -50,6 +50,8 @@ public final class EventCounts {
         /** Maps that the sources of the system shard decided, for lack of voters. */
         MAP_FALLBACKS,
         SCRUBBED_GROUPS,
+        /** Comparisons that timed out, or lacked the checksum of a live full replica again. */
+        SKIPPED_SCRUBS,
         DIVERGED_GROUPS,
         LOADED_REPLICAS,
         WRITTEN_HEADERS,

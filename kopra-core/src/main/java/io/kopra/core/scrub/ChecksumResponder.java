@@ -1,5 +1,6 @@
 package io.kopra.core.scrub;
 
+import io.kopra.api.proto.Row;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
@@ -10,9 +11,10 @@ import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
-import io.kopra.core.replica.RowView;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /** A voter's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
 final class ChecksumResponder {
@@ -81,8 +83,49 @@ final class ChecksumResponder {
             answers.removeFirst();
         }
         reply.setState(replica.getState());
-        replicas.queryRows(
-                replica, RowView::computeChecksum, checksum -> sendReply(replica, query, reply.setChecksum(checksum)));
+        new ChecksumScan(replica, query, reply).readNextPage();
+    }
+
+    /** Computes the checksum of a replica's rows, and reports its progress at most once in each lease duration. */
+    private final class ChecksumScan {
+        private final Replica replica;
+        private final Query query;
+        private final ScrubMessage.Builder reply;
+        private final RowScan scan;
+        private final CRC32C checksum = new CRC32C();
+        private long reportedNanos = runtime.getNowNanos();
+
+        ChecksumScan(Replica replica, Query query, ScrubMessage.Builder reply) {
+            this.replica = replica;
+            this.query = query;
+            this.reply = reply;
+            scan = new RowScan(runtime.environment().workers(), replicas.openRowView(replica));
+        }
+
+        void readNextPage() {
+            scan.readPage(this::addRows, this::finishPage);
+        }
+
+        private long addRows(List<Row> rows) {
+            rows.forEach(row -> checksum.update(row.toByteArray()));
+            return checksum.getValue();
+        }
+
+        private void finishPage(long checksumValue) {
+            if (!scan.hasNextPage()) {
+                scan.close();
+                sendReply(replica, query, reply.setChecksum(checksumValue));
+                return;
+            }
+            if (runtime.getNowNanos() - reportedNanos >= runtime.intervals().leaseNanos()) {
+                reportedNanos = runtime.getNowNanos();
+                sendReply(
+                        replica,
+                        query,
+                        ScrubMessage.newBuilder().setPosition(query.position()).setProgress(true));
+            }
+            readNextPage();
+        }
     }
 
     private void sendReply(Replica replica, Query query, ScrubMessage.Builder reply) {

@@ -25,14 +25,17 @@ final class RecheckSchedule {
         this.runtime = runtime;
     }
 
-    void addGroup(String groupId) {
-        if (seriesIdsByGroupId.size() < MAX_GROUPS && !seriesIdsByGroupId.containsKey(groupId)) {
+    /** Returns false if the group is already scheduled, or {@link #MAX_GROUPS} are. */
+    boolean addGroup(String groupId) {
+        boolean isAdded = seriesIdsByGroupId.size() < MAX_GROUPS && !seriesIdsByGroupId.containsKey(groupId);
+        if (isAdded) {
             seriesIdsByGroupId.put(groupId, ++lastSeriesId);
             scheduleRecheck(new Recheck(
                     groupId,
                     lastSeriesId,
                     FIRST_DELAY_LEASES * runtime.intervals().leaseNanos()));
         }
+        return isAdded;
     }
 
     void removeGroup(String groupId) {

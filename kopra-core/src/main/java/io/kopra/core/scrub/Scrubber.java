@@ -25,11 +25,13 @@ import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the checksums of each group's full replicas once per scrub interval, and has a replica that differs from the
@@ -43,7 +45,7 @@ public final class Scrubber {
     private static final int MAX_COMPARISONS = 32;
     private static final int MAX_STARTS_PER_TICK = 256;
 
-    /** Long enough to read a group of several gigabytes. */
+    /** A comparison ends when no awaited replica has reported progress for this many lease durations. */
     private static final int COMPARISON_TIMEOUT_LEASES = 30;
 
     /** What all replicas with rows have in common at one position, unless the group has forked or one is damaged. */
@@ -55,10 +57,13 @@ public final class Scrubber {
 
     private static final class Comparison {
         final long position;
-        final long deadlineNanos;
+        long deadlineNanos;
         final Map<Integer, ScrubMessage> checksumsBySite = new TreeMap<>();
         int awaitedSites;
         int repliedSites;
+
+        /** The live row sites when the comparison started. */
+        int expectedSites;
 
         /** The sites that have an unrepaired finding, and whose logs are too short for a comparison of their own. */
         int laggingFinderSites;
@@ -91,6 +96,7 @@ public final class Scrubber {
     private final ReplicaCache replicas;
     private final ScrubSchedule schedule;
     private final RecheckSchedule rechecks;
+    private final SkippedGroups skippedGroups;
     private final ChecksumResponder responder;
     private final UploadCollector uploadCollector;
     private final ActiveGroups<Comparison> comparisons = new ActiveGroups<>();
@@ -127,6 +133,7 @@ public final class Scrubber {
         records = new ScrubRecords(runtime, batches);
         schedule = new ScrubSchedule(runtime, topology, replicas);
         rechecks = new RecheckSchedule(runtime);
+        skippedGroups = new SkippedGroups(runtime);
         transfers = new FindingTransfers(runtime, topology, messenger, batches, records, rechecks);
         getDivergences().stream()
                 .map(Divergence::getGroupId)
@@ -138,6 +145,11 @@ public final class Scrubber {
     /** Returns the latest differences that this node has found, oldest first. */
     public Collection<Divergence> getDivergences() {
         return records.getRecord().getDivergencesList();
+    }
+
+    /** Returns some of the groups whose last comparison lacked the checksum of a live full replica. */
+    public List<String> listSkippedGroupIds() {
+        return skippedGroups.listReportedGroupIds();
     }
 
     public void handleFindingTransfer(int senderId, FindingTransfer transfer) {
@@ -156,7 +168,7 @@ public final class Scrubber {
         });
         for (int count = 0; count < MAX_STARTS_PER_TICK && hasCapacity(); count++) {
             String recheckedGroupId = rechecks.pollGroupId();
-            String groupId = recheckedGroupId == null ? schedule.pollGroupId() : recheckedGroupId;
+            String groupId = recheckedGroupId == null ? pollRegularGroupId() : recheckedGroupId;
             if (groupId == null) {
                 return;
             }
@@ -166,6 +178,11 @@ public final class Scrubber {
                 startUploadCollection(replica);
             });
         }
+    }
+
+    private @Nullable String pollRegularGroupId() {
+        String groupId = skippedGroups.pollGroupId();
+        return groupId == null ? schedule.pollGroupId() : groupId;
     }
 
     /** Ends the visit. If an upload has expired by this node's clock, another site's answer starts the deletions. */
@@ -225,7 +242,11 @@ public final class Scrubber {
 
     private void startComparison(Replica replica, boolean isRecheck) {
         VoterSet voters = localVoter.findVoters(replica);
-        if (voters == null || comparisons.findState(replica) != null) {
+        if (voters == null) {
+            skippedGroups.removeGroup(replica.getGroupId());
+            return;
+        }
+        if (comparisons.findState(replica) != null) {
             return;
         }
         int sites = getLiveRowSites(replica, voters);
@@ -234,6 +255,7 @@ public final class Scrubber {
         if (isAsking && SiteSets.countSites(sites) > 1) {
             int askedSites = sites | (voters.getLiveSites() & topology.getStorageSites());
             Comparison comparison = new Comparison(replica.getLastPosition(), askedSites, computeDeadlineNanos());
+            comparison.expectedSites = sites;
             comparisons.putState(replica, comparison);
             GroupState state = GroupState.newBuilder()
                     .setPlacement(replica.getLatestPlacement())
@@ -243,6 +265,8 @@ public final class Scrubber {
                     askedSites,
                     comparison,
                     ScrubMessage.newBuilder().setQuery(true).setState(state).setHasFinding(hasFinding));
+        } else {
+            skippedGroups.removeGroup(replica.getGroupId());
         }
     }
 
@@ -315,7 +339,7 @@ public final class Scrubber {
                     responder.handleCorrection(replica, message);
                 }
             }
-            case CHECKSUM, REFUSAL -> handleAnswer(replica, site, message);
+            case CHECKSUM, REFUSAL, PROGRESS -> handleAnswer(replica, site, message);
             case CONFIRMATION -> handleConfirmation(replica, message);
             case WALL_CLOCK_QUERY ->
                 sendMessage(
@@ -342,6 +366,10 @@ public final class Scrubber {
                 || !SiteSets.contains(comparison.awaitedSites, site)) {
             return;
         }
+        if (answer.hasProgress()) {
+            comparison.deadlineNanos = computeDeadlineNanos();
+            return;
+        }
         comparison.awaitedSites = SiteSets.remove(comparison.awaitedSites, site);
         comparison.repliedSites |= SiteSets.of(site);
         if (answer.hasChecksum() && answer.hasState()) {
@@ -357,6 +385,12 @@ public final class Scrubber {
         int answeredSites = comparison.selectSites(_ -> true);
         if (SiteSets.countSites(answeredSites) > 1) {
             runtime.countEvent(EventCounts.Event.SCRUBBED_GROUPS);
+        }
+        if ((comparison.expectedSites & ~answeredSites) == 0) {
+            skippedGroups.removeGroup(replica.getGroupId());
+        } else {
+            skippedGroups.recordFailure(
+                    replica.getGroupId(), (comparison.expectedSites & comparison.awaitedSites) != 0);
         }
         if (localVoter.findVoters(replica) == null) {
             rechecks.removeGroup(replica.getGroupId());

@@ -1,5 +1,6 @@
 package io.kopra.server.metrics;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.NodeState;
@@ -65,6 +66,11 @@ public final class NodeMonitor {
                                 .strip());
             }
         }
+        newStatus.getUnscrubbedGroupIdsList().stream()
+                .filter(groupId -> !status.getUnscrubbedGroupIdsList().contains(groupId))
+                .forEach(groupId -> LOGGER.warning(
+                        "The scrubber has skipped a group, because a live full replica sent no checksum: groupId="
+                                + TextFormat.escapeBytes(ByteString.copyFromUtf8(groupId))));
         newStatus.getProblemsList().stream()
                 .filter(problem -> !status.getProblemsList().contains(problem))
                 .forEach(problem -> LOGGER.severe("The node has a problem: " + problem));

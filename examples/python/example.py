@@ -32,6 +32,9 @@ FINAL_CODES = {
 PERSISTENT_CODES = {api.PERMISSION_DENIED, api.PROCEDURE_TIMEOUT}
 # A response can have 24 MiB, and gRPC's default limit is 4 MiB.
 CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 24 << 20)]
+BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
+# Always send this with `sent_nanos`: a node that shares this kernel, and so its clock, must not trust that timestamp.
+CALL_METADATA = (("kopra-boot-id", BOOT_ID_FILE.read_text().strip() if BOOT_ID_FILE.exists() else ""),)
 
 
 def open_channel(config_file: Path) -> grpc.Channel:
@@ -63,7 +66,7 @@ def execute_request(stub: KopraStub, request: api.Request) -> api.Response:
         # A second clock lets the node serve current reads without asking other sites.
         request.sent_nanos = time.monotonic_ns()
         try:
-            response: api.Response = stub.Execute(request, timeout=CALL_TIMEOUT_SECONDS)
+            response: api.Response = stub.Execute(request, timeout=CALL_TIMEOUT_SECONDS, metadata=CALL_METADATA)
             code = response.error.code
             if not response.HasField("error") or code in FINAL_CODES:
                 return response
@@ -90,8 +93,8 @@ def check_response(response: api.Response) -> api.Response:
     return response
 
 
-def increment_row(stub: KopraStub) -> int:
-    """Returns the position of the commit."""
+def increment_row(stub: KopraStub) -> api.Response:
+    """Returns the read on which the commit is based."""
     for _ in range(MAX_ATTEMPTS):
         read = api.ReadRequest(queries=[api.Query(get=KEY)])
         current = check_response(execute_request(stub, api.Request(group_id=GROUP_ID, read=read)))
@@ -99,16 +102,19 @@ def increment_row(stub: KopraStub) -> int:
         commit = api.CommitRequest(
             transaction_id=id_generator.generate_id(),
             base_position=current.position,
+            history_id=current.history_id,
             writes=api.Writes(mutations=[api.Mutation(put=row)]),
         )
         response = execute_request(stub, api.Request(group_id=GROUP_ID, commit=commit))
         if response.error.code != api.STALE_POSITION:
             break
-    return check_response(response).position
+    check_response(response)
+    return current
 
 
-def print_next_change(stub: KopraStub, after_position: int) -> None:
-    for response in stub.Watch(api.Request(group_id=GROUP_ID, watch=api.WatchRequest(after_position=after_position))):
+def print_next_change(stub: KopraStub, read: api.Response) -> None:
+    watch = api.WatchRequest(after_position=read.position, history_id=read.history_id)
+    for response in stub.Watch(api.Request(group_id=GROUP_ID, watch=watch), metadata=CALL_METADATA):
         for change in check_response(response).changes:
             row = change.mutations[0].put
             print(f"position {change.position}: {row.key.decode()} = {row.value.decode()}")
@@ -118,7 +124,7 @@ def print_next_change(stub: KopraStub, after_position: int) -> None:
 def main() -> None:
     with open_channel(Path(sys.argv[1])) as channel:
         stub = KopraStub(channel)
-        print_next_change(stub, after_position=increment_row(stub) - 1)
+        print_next_change(stub, increment_row(stub))
 
 
 if __name__ == "__main__":

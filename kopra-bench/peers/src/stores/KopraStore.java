@@ -51,18 +51,18 @@ final class KopraStore implements Store {
     @Override
     public Root readRoot(int site, int mailbox) {
         ValueResult root = clients.get(site).getValue(formatGroupId(mailbox), ROOT_KEY, ReadMode.CURRENT, TIMEOUT);
-        return new Root(root.position(), Store.decodeCounter(root.value().toByteArray()));
+        return new Root(root.position(), root.historyId(), Store.decodeCounter(root.value().toByteArray()));
     }
 
     @Override
-    public boolean commitRows(int site, int mailbox, long expectedVersion, Rows rows) {
+    public boolean commitRows(int site, int mailbox, Root expectedRoot, Rows rows) {
         Writes writes = Writes.newBuilder()
                 .addMutations(createPut(ROOT_KEY, rows.root()))
                 .addMutations(createPut(Key.fromElements("message", rows.messageId()), rows.message()))
                 .addMutations(createPut(Key.fromElements("index", rows.messageId()), rows.folderIndex()))
                 .addMutations(createPut(FOLDER_KEY, rows.folderCounter()))
                 .build();
-        CommitOutcome outcome = clients.get(site).commitWrites(formatGroupId(mailbox), expectedVersion, writes, TIMEOUT);
+        CommitOutcome outcome = clients.get(site).commitWrites(formatGroupId(mailbox), expectedRoot.version(), expectedRoot.historyId(), writes, TIMEOUT);
         if (outcome instanceof CommitOutcome.Refused) {
             return false;
         }

@@ -11,13 +11,13 @@ import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that reads from a {@link RowReader} and collects its writes in memory. */
 public final class BufferedTransaction implements Transaction {
     private final String groupId;
-    private final LongSupplier position;
+    private final Supplier<ReadVersion> version;
     private final WriteBuffer buffer = new WriteBuffer();
 
     /** Deletes ranges in which {@link #buffer} replaces every base row, so that scans do not fetch those rows again. */
@@ -32,14 +32,15 @@ public final class BufferedTransaction implements Transaction {
     private long receiverCount;
     private @Nullable KopraException firstExceededLimit;
 
+    /** For tests of procedures. The history id and the reset token are 0. */
     public BufferedTransaction(String groupId, long position, RowReader base) {
-        this(groupId, () -> position, base);
+        this(groupId, () -> new ReadVersion(position, HistoryIds.NONE, 0), base);
     }
 
-    /** For a reader whose position is determined by its first read. */
-    public BufferedTransaction(String groupId, LongSupplier position, RowReader base) {
+    /** {@code version} is a supplier because the first read of a remote reader determines it. */
+    public BufferedTransaction(String groupId, Supplier<ReadVersion> version, RowReader base) {
         this.groupId = groupId;
-        this.position = position;
+        this.version = version;
         this.rows = buffer.readThrough(new SkippingReader(replacedRanges, base));
     }
 
@@ -50,7 +51,17 @@ public final class BufferedTransaction implements Transaction {
 
     @Override
     public long getPosition() {
-        return position.getAsLong();
+        return version.get().position();
+    }
+
+    @Override
+    public long getHistoryId() {
+        return version.get().historyId();
+    }
+
+    @Override
+    public long getResetToken() {
+        return version.get().resetToken();
     }
 
     @Override

@@ -15,6 +15,16 @@ public interface ReadTransaction {
     /** Returns the position that the reads see. */
     long getPosition();
 
+    /** Returns the history id of {@link #getPosition}: see {@link HistoryIds}. */
+    long getHistoryId();
+
+    /**
+     * Returns a random value that changes when the group is restored, deleted, recovered or forced to start, and when an
+     * operator declares a rollback. It is 0 until the first of those events. The group's creation, a power loss and an upgrade keep it.
+     * Store it in a row to detect that the group's rows may have gone back in time.
+     */
+    long getResetToken();
+
     /** Returns the value of {@code key}, or null if the row is absent. */
     @Nullable
     ByteString getValue(Key key);

@@ -114,6 +114,9 @@ public final class RequestValidator {
             throw createInvalidException("Unknown consistency " + read.getConsistencyValue());
         }
         validatePosition("position", read.getPosition());
+        if (read.getConsistency() == Consistency.EXACT) {
+            requireHistoryId("position", read.getPosition(), read.getHistoryId());
+        }
         if ((read.getConsistency() == Consistency.PINNED) != (read.getPinId() != 0)) {
             throw createInvalidException("pin_id must be set for a PINNED read, and only then");
         }
@@ -132,15 +135,26 @@ public final class RequestValidator {
 
     private static void validateWatch(WatchRequest watch) {
         validatePosition("after_position", watch.getAfterPosition());
+        requireHistoryId("after_position", watch.getAfterPosition(), watch.getHistoryId());
         validateRange(watch.getRange());
         if (watch.getIsPositionsOnly() && !watch.getRange().equals(KeyRanges.ALL_KEYS)) {
             throw createInvalidException("A watch with is_positions_only takes no range");
         }
     }
 
+    private static void requireHistoryId(String fieldName, long position, long historyId) {
+        if (position != 0 && historyId == HistoryIds.NONE) {
+            throw new KopraException(HistoryIds.createMissingIdError(fieldName, position));
+        }
+    }
+
     private static void validateCommit(CommitRequest commit) {
         TransactionId.checkSize(commit.getTransactionId());
         validatePosition("base_position", commit.getBasePosition());
+        // The leader refuses a missing history_id, after it has looked up the outcome of an earlier copy.
+        if (commit.getHistoryId() != HistoryIds.NONE && !commit.hasBasePosition()) {
+            throw createInvalidException("history_id is set, but base_position is missing");
+        }
         switch (commit.getActionCase()) {
             case WRITES -> validateWrites(commit.getWrites());
             case PROCEDURE_CALL -> validateProcedureCall(commit.getProcedureCall());

@@ -2,6 +2,7 @@ package io.kopra.client;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Transaction;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * after the timeout if a copy was in flight then. A read's future fails with {@link KopraException}.
  */
 public final class AsyncKopraClient implements AutoCloseable {
-    private static final long UNREACHABLE_POSITION = Long.MAX_VALUE;
 
     private final Dispatcher dispatcher;
 
@@ -76,15 +76,18 @@ public final class AsyncKopraClient implements AutoCloseable {
             String groupId, TransactionId transactionId, Duration timeout) {
         CommitRequest.Builder commit = CommitRequest.newBuilder()
                 .setTransactionId(transactionId.bytes())
-                .setBasePosition(UNREACHABLE_POSITION)
+                .setBasePosition(HistoryIds.UNREACHABLE_POSITION)
                 .setWrites(Writes.getDefaultInstance());
         return submitCommit(groupId, commit, timeout);
     }
 
     public CompletableFuture<ValueResult> getValue(String groupId, Key key, ReadMode mode, Duration timeout) {
         return executeQuery(groupId, Requests.createGetQuery(key.bytes()), mode, timeout)
-                .thenApply(response ->
-                        new ValueResult(response.getPosition(), ValueResult.extractValue(response.getResults(0))));
+                .thenApply(response -> new ValueResult(
+                        response.getPosition(),
+                        response.getHistoryId(),
+                        response.getResetToken(),
+                        ValueResult.extractValue(response.getResults(0))));
     }
 
     /** Reads one page, which is the response's only result. */
@@ -93,14 +96,17 @@ public final class AsyncKopraClient implements AutoCloseable {
     }
 
     /**
-     * Commits directly after {@code basePosition}, or is refused with {@code STALE_POSITION}. The commit is at {@code
+     * Commits directly after {@code basePosition} if that has {@code historyId}, or is refused with {@code STALE_POSITION}. The commit is at {@code
      * basePosition + 1}, except that a group's first commit, after position 0, may have any positive position.
      */
     public CompletableFuture<CommitOutcome> commitWrites(
-            String groupId, long basePosition, Writes writes, Duration timeout) {
+            String groupId, long basePosition, long historyId, Writes writes, Duration timeout) {
         return submitCommit(
                 groupId,
-                CommitRequest.newBuilder().setBasePosition(basePosition).setWrites(writes),
+                CommitRequest.newBuilder()
+                        .setBasePosition(basePosition)
+                        .setHistoryId(historyId)
+                        .setWrites(writes),
                 timeout);
     }
 
@@ -135,11 +141,14 @@ public final class AsyncKopraClient implements AutoCloseable {
                 () -> new TransactionRunner(dispatcher, groupId).<T>runOptimistically(deadline, function), executor);
     }
 
-    /** Delivers the group's changes after {@code afterPosition} until the watch is closed. */
-    public Watch watchGroup(String groupId, long afterPosition, WatchListener listener) {
+    /** Delivers the group's changes after {@code afterPosition}, which must have {@code historyId}, until the watch is closed. */
+    public Watch watchGroup(String groupId, long afterPosition, long historyId, WatchListener listener) {
         return watchGroup(
                 groupId,
-                WatchRequest.newBuilder().setAfterPosition(afterPosition).build(),
+                WatchRequest.newBuilder()
+                        .setAfterPosition(afterPosition)
+                        .setHistoryId(historyId)
+                        .build(),
                 listener);
     }
 
@@ -152,12 +161,16 @@ public final class AsyncKopraClient implements AutoCloseable {
 
     /**
      * Waits for changes after {@code afterPosition}; at the timeout the response has none. Continue after the response's
-     * position. Fails as soon as every site has failed, so that the caller learns that it is cut off.
+     * position and history id. Fails as soon as every site has failed, so that the caller learns that it is cut off.
      */
-    public CompletableFuture<Response> pollChanges(String groupId, long afterPosition, Duration timeout) {
+    public CompletableFuture<Response> pollChanges(
+            String groupId, long afterPosition, long historyId, Duration timeout) {
         return pollChanges(
                 groupId,
-                WatchRequest.newBuilder().setAfterPosition(afterPosition).build(),
+                WatchRequest.newBuilder()
+                        .setAfterPosition(afterPosition)
+                        .setHistoryId(historyId)
+                        .build(),
                 timeout);
     }
 

@@ -22,14 +22,16 @@ public sealed interface CommitOutcome {
      * The write took effect exactly once.
      *
      * @param position the write's log position; for a transaction that wrote nothing, the position that it read
+     * @param historyId the history id of {@code position}
      * @param result the return value of a procedure, or an encoded {@link ConditionalWriteResult}
      * @param isResultErased the group was deleted before a resend fetched the result, so {@code result} is empty, whatever
      *     the write returned
      */
-    record Committed(TransactionId transactionId, long position, ByteString result, boolean isResultErased)
+    record Committed(
+            TransactionId transactionId, long position, long historyId, ByteString result, boolean isResultErased)
             implements CommitOutcome {
-        public Committed(TransactionId transactionId, long position, ByteString result) {
-            this(transactionId, position, result, /* isResultErased= */ false);
+        public Committed(TransactionId transactionId, long position, long historyId, ByteString result) {
+            this(transactionId, position, historyId, result, /* isResultErased= */ false);
         }
 
         @Override
@@ -56,8 +58,10 @@ public sealed interface CommitOutcome {
      * messages may have been applied.
      *
      * @param position with {@code STALE_POSITION}, the group's latest position
+     * @param historyId the history id of {@code position}
      */
-    record Refused(TransactionId transactionId, RequestError error, long position) implements CommitOutcome {
+    record Refused(TransactionId transactionId, RequestError error, long position, long historyId)
+            implements CommitOutcome {
         @Override
         public Committed requireCommitted() {
             throw new KopraException(error);

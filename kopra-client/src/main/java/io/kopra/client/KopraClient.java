@@ -100,8 +100,9 @@ public final class KopraClient implements AutoCloseable {
         return awaitResult(() -> asyncClient.scanPage(groupId, scan, mode, timeout));
     }
 
-    public CommitOutcome commitWrites(String groupId, long basePosition, Writes writes, Duration timeout) {
-        return awaitResult(() -> asyncClient.commitWrites(groupId, basePosition, writes, timeout));
+    public CommitOutcome commitWrites(
+            String groupId, long basePosition, long historyId, Writes writes, Duration timeout) {
+        return awaitResult(() -> asyncClient.commitWrites(groupId, basePosition, historyId, writes, timeout));
     }
 
     public CommitOutcome commitWrites(String groupId, Writes writes, Duration timeout) {
@@ -116,8 +117,8 @@ public final class KopraClient implements AutoCloseable {
         return awaitResult(() -> asyncClient.commitConditionalWrite(groupId, write, timeout));
     }
 
-    public Response pollChanges(String groupId, long afterPosition, Duration timeout) {
-        return awaitResult(() -> asyncClient.pollChanges(groupId, afterPosition, timeout));
+    public Response pollChanges(String groupId, long afterPosition, long historyId, Duration timeout) {
+        return awaitResult(() -> asyncClient.pollChanges(groupId, afterPosition, historyId, timeout));
     }
 
     public Response pollChanges(String groupId, WatchRequest request, Duration timeout) {
@@ -125,8 +126,8 @@ public final class KopraClient implements AutoCloseable {
     }
 
     /** Returns at once: see {@link AsyncKopraClient#watchGroup}. */
-    public Watch watchGroup(String groupId, long afterPosition, WatchListener listener) {
-        return asyncClient.watchGroup(groupId, afterPosition, listener);
+    public Watch watchGroup(String groupId, long afterPosition, long historyId, WatchListener listener) {
+        return asyncClient.watchGroup(groupId, afterPosition, historyId, listener);
     }
 
     /** Returns at once: see {@link AsyncKopraClient#watchGroup(String, WatchRequest, WatchListener)}. */

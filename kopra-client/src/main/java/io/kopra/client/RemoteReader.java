@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
@@ -14,6 +15,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,7 @@ final class RemoteReader implements RowReader {
 
     private final Function<ReadRequest, Response> blockingRead;
     private ReadRequest nextRead;
-    private boolean hasPosition;
-    private long position;
+    private @Nullable ReadVersion version;
     private @Nullable Response failure;
 
     /** Later reads are PINNED if {@code firstRead} creates a pin, and EXACT otherwise. */
@@ -35,14 +36,14 @@ final class RemoteReader implements RowReader {
     }
 
     boolean hasPosition() {
-        return hasPosition;
+        return version != null;
     }
 
-    long getPosition() {
-        if (!hasPosition) {
+    ReadVersion getVersion() {
+        if (version == null) {
             readResults(List.of());
         }
-        return position;
+        return Objects.requireNonNull(version);
     }
 
     /** Returns the response of the first failed read, even if the caller caught its exception. */
@@ -95,15 +96,16 @@ final class RemoteReader implements RowReader {
             failure = failure == null ? response : failure;
             throw new KopraException(response.getError());
         }
-        if (!hasPosition) {
-            hasPosition = true;
-            position = response.getPosition();
+        if (version == null) {
+            version = ReadVersion.fromResponse(response);
             nextRead = nextRead.getCreatesPin()
                     ? ReadRequest.newBuilder()
                             .setConsistency(Consistency.PINNED)
                             .setPinId(response.getPinId())
                             .build()
-                    : ReadMode.requireExactly(position).createRequestBuilder().build();
+                    : ReadMode.requireExactly(response.getPosition(), response.getHistoryId())
+                            .createRequestBuilder()
+                            .build();
         }
         // A pin belongs to the connection that used it last, and the one for large requests closes when it is idle.
         if (nextRead.getPinId() != 0

@@ -129,11 +129,16 @@ public final class RetryState {
         TransactionId transactionId = new TransactionId(request.getCommit().getTransactionId());
         if (!response.hasError()) {
             return new CommitOutcome.Committed(
-                    transactionId, response.getPosition(), response.getResult(), response.getIsResultErased());
+                    transactionId,
+                    response.getPosition(),
+                    response.getHistoryId(),
+                    response.getResult(),
+                    response.getIsResultErased());
         }
         return hasUndecidedCopy
                 ? new CommitOutcome.Unknown(transactionId, response.getError())
-                : new CommitOutcome.Refused(transactionId, response.getError(), response.getPosition());
+                : new CommitOutcome.Refused(
+                        transactionId, response.getError(), response.getPosition(), response.getHistoryId());
     }
 
     static Response createErrorResponse(ErrorCode code, String message) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
 import io.kopra.api.ReadTransaction;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -70,7 +71,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
                 mode.createRequestBuilder().setCreatesPin(true).build(),
                 read -> executeRead(read, Deadline.startTimeout(readTimeout)));
         try {
-            return function.apply(new BufferedTransaction(groupId, reader::getPosition, reader));
+            return function.apply(new BufferedTransaction(groupId, reader::getVersion, reader));
         } finally {
             ReadRequest release = reader.createPinRelease();
             if (release != null) {
@@ -83,7 +84,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
     private <T> TransactionResult<T> runOnce(
             Deadline deadline, Function<Transaction, ? extends @Nullable T> function, long turnId, boolean isRerun) {
         RemoteReader reader = new RemoteReader(ReadRequest.getDefaultInstance(), read -> executeRead(read, deadline));
-        BufferedTransaction transaction = new BufferedTransaction(groupId, reader::getPosition, reader);
+        BufferedTransaction transaction = new BufferedTransaction(groupId, reader::getVersion, reader);
         T value = null;
         Writes writes = Writes.getDefaultInstance();
         try {
@@ -91,7 +92,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
             writes = transaction.getWrites();
             if (!transaction.hasWrites()) {
                 // The outcome needs a position, and the read that fetches it can fail like any other.
-                reader.getPosition();
+                reader.getVersion();
             }
         } catch (RuntimeException exception) {
             if (reader.getFailure() == null) {
@@ -106,18 +107,24 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
             boolean needsTurn = isRerun
                     && deadline.canAwaitTurn(System.nanoTime())
                     && readFailure.getError().getCode() == ErrorCode.STALE_POSITION;
-            return createRefusal(needsTurn ? awaitTurn(reader.getPosition(), readFailure, deadline) : readFailure);
+            return createRefusal(needsTurn ? awaitTurn(reader.getVersion(), readFailure, deadline) : readFailure);
         }
         if (!transaction.hasWrites()) {
             return new TransactionResult<>(
-                    new Committed(Requests.generateTransactionId(), reader.getPosition(), ByteString.EMPTY), value);
+                    new Committed(
+                            Requests.generateTransactionId(),
+                            reader.getVersion().position(),
+                            reader.getVersion().historyId(),
+                            ByteString.EMPTY),
+                    value);
         }
         CommitRequest.Builder commit = CommitRequest.newBuilder().setWrites(writes);
         if (reader.hasPosition()) {
             // A first run must not take a turn from the transactions that already wait in this client.
             boolean requestsTurn = deadline.canAwaitTurn(System.nanoTime())
                     && (isRerun || !dispatcher.getRerunPermits().isContended(groupId));
-            commit.setBasePosition(reader.getPosition())
+            commit.setBasePosition(reader.getVersion().position())
+                    .setHistoryId(reader.getVersion().historyId())
                     .setRequestsTurn(requestsTurn)
                     .setTurnId(turnId);
         }
@@ -130,10 +137,11 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
      * On a busy group, a function with several reads may never reach its commit, where turns are given. An empty commit
      * on the stale position cannot succeed, and joins the queue for a turn.
      */
-    private Response awaitTurn(long stalePosition, Response readFailure, Deadline deadline) {
+    private Response awaitTurn(ReadVersion staleVersion, Response readFailure, Deadline deadline) {
         CommitRequest.Builder commit = CommitRequest.newBuilder()
                 .setWrites(Writes.getDefaultInstance())
-                .setBasePosition(stalePosition)
+                .setBasePosition(staleVersion.position())
+                .setHistoryId(staleVersion.historyId())
                 .setRequestsTurn(true);
         Response response =
                 executeRequest(Requests.createCommit(groupId, commit), deadline).getResponse();
@@ -146,7 +154,12 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
 
     private static <T> TransactionResult<T> createRefusal(Response failure) {
         return new TransactionResult<>(
-                new Refused(Requests.generateTransactionId(), failure.getError(), failure.getPosition()), null);
+                new Refused(
+                        Requests.generateTransactionId(),
+                        failure.getError(),
+                        failure.getPosition(),
+                        failure.getHistoryId()),
+                null);
     }
 
     private Response executeRead(ReadRequest read, Deadline deadline) {

@@ -33,23 +33,36 @@ public final class Watch implements AutoCloseable {
 
     private final Dispatcher dispatcher;
     private final String groupId;
-    private final WatchRequest request;
+
     private final WatchListener listener;
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
-    private volatile long position;
+
+    /** Has the position and history id through which all changes were delivered. */
+    private volatile WatchRequest request;
+
     private int failureCount;
 
     Watch(Dispatcher dispatcher, String groupId, WatchRequest request, WatchListener listener) {
         this.dispatcher = dispatcher;
         this.groupId = groupId;
         this.request = request;
-        this.position = request.getAfterPosition();
+
         this.listener = listener;
     }
 
-    /** Returns the position through which all changes were delivered. A new watch can resume after it. */
+    /** Returns the position through which all changes were delivered.  */
     public long getPosition() {
-        return position;
+        return request.getAfterPosition();
+    }
+
+    /** Returns the history id of {@link #getPosition}. While the watch runs, only {@link #getResumeRequest} gives a matching pair. */
+    public long getHistoryId() {
+        return request.getHistoryId();
+    }
+
+    /** Returns the request with which a new watch continues after the delivered changes. */
+    public WatchRequest getResumeRequest() {
+        return request;
     }
 
     /**
@@ -74,10 +87,7 @@ public final class Watch implements AutoCloseable {
             return;
         }
         Deadline deadline = Deadline.startTimeout(failureCount == 0 ? POLL_TIMEOUT : RECOVERY_POLL_TIMEOUT);
-        Operation poll = new Operation(
-                createPollRequest(
-                        groupId, request.toBuilder().setAfterPosition(position).build()),
-                deadline);
+        Operation poll = new Operation(createPollRequest(groupId, request), deadline);
         poll.responseGraceMillis = MAX_TRANSFER_TIME.toMillis();
         dispatcher
                 .submitOperation(poll)
@@ -116,9 +126,19 @@ public final class Watch implements AutoCloseable {
                 return;
             }
             listener.onChange(change);
-            position = change.getPosition();
+            advancePosition(change.getPosition(), change.getHistoryId());
         }
-        position = Math.max(position, response.getPosition());
+        advancePosition(response.getPosition(), response.getHistoryId());
         pollChanges();
+    }
+
+    private void advancePosition(long position, long historyId) {
+        if (position > request.getAfterPosition()) {
+            WatchRequest next = request.toBuilder()
+                    .setAfterPosition(position)
+                    .setHistoryId(historyId)
+                    .build();
+            request = next;
+        }
     }
 }

@@ -30,10 +30,11 @@ final class FakeGroup {
             return executeCommit(request.getCommit());
         }
         if (request.getRead().getConsistency() == Consistency.EXACT
-                && request.getRead().getPosition() != position) {
+                && (request.getRead().getPosition() != position
+                        || request.getRead().getHistoryId() != -position)) {
             return createStaleResponse(0);
         }
-        Response.Builder response = Response.newBuilder().setPosition(position);
+        Response.Builder response = Response.newBuilder().setPosition(position).setHistoryId(-position);
         for (Query query : request.getRead().getQueriesList()) {
             QueryResult.Builder result = response.addResultsBuilder();
             if (rows.containsKey(query.getGet())) {
@@ -47,19 +48,22 @@ final class FakeGroup {
         if (commit.getIsResend() && responsesById.containsKey(commit.getTransactionId())) {
             return responsesById.get(commit.getTransactionId());
         }
-        if (commit.hasBasePosition() && commit.getBasePosition() != position) {
+        if (commit.hasBasePosition() && (commit.getBasePosition() != position || commit.getHistoryId() != -position)) {
             return createStaleResponse(commit.getRequestsTurn() ? 100 + position : 0);
         }
         commit.getWrites()
                 .getMutationsList()
                 .forEach(put -> rows.put(put.getPut().getKey(), put.getPut().getValue()));
-        Response response = Response.newBuilder().setPosition(++position).build();
+        Response response = Response.newBuilder()
+                .setPosition(++position)
+                .setHistoryId(-position)
+                .build();
         responsesById.put(commit.getTransactionId(), response);
         return response;
     }
 
     private Response createStaleResponse(long turnId) {
-        Response.Builder response = Response.newBuilder().setPosition(position);
+        Response.Builder response = Response.newBuilder().setPosition(position).setHistoryId(-position);
         response.getErrorBuilder().setCode(ErrorCode.STALE_POSITION).setTurnId(turnId);
         return response.build();
     }

@@ -188,7 +188,7 @@ class RoutingTest extends FakeClusterFixture {
         home.handler = request -> Response.newBuilder()
                 .setPosition(request.getWatch().getAfterPosition())
                 .build();
-        client.pollChanges(GROUP, 1_000, TIMEOUT);
+        client.pollChanges(GROUP, 1_000, /* historyId= */ -1, TIMEOUT);
         home.requests.clear();
         client.executeRead(
                 GROUP,

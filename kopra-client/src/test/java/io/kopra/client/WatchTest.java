@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
@@ -40,7 +41,7 @@ class WatchTest extends FakeClusterFixture {
         home.handler = request -> request.getWatch().getAfterPosition() == 0
                 ? createNextChange(request)
                 : createError(ErrorCode.NO_MAJORITY);
-        Watch watch = client.watchGroup(GROUP, 0, listener);
+        Watch watch = client.watchGroup(GROUP, 0, HistoryIds.NONE, listener);
         waitUntil(() -> events.size() == 2);
 
         nodes.get(2).handler = request -> request.getWatch().getAfterPosition() < 3 ? createNextChange(request) : null;
@@ -57,7 +58,8 @@ class WatchTest extends FakeClusterFixture {
         nodes.get(2).handler = request -> request.getWatch().getAfterPosition() == 5
                 ? createNextChange(request)
                 : createError(ErrorCode.POSITION_TOO_OLD);
-        assertThatThrownBy(client.watchGroup(GROUP, 5, listener).getCompletion()::join)
+        assertThatThrownBy(client.watchGroup(GROUP, 5, /* historyId= */ -1, listener)
+                        .getCompletion()::join)
                 .hasMessageContaining("POSITION_TOO_OLD");
         assertThat(events).containsExactly("change 6");
     }
@@ -67,7 +69,7 @@ class WatchTest extends FakeClusterFixture {
         setHandlers(request -> createError(ErrorCode.OVERLOADED));
         home.handler = request -> createError(ErrorCode.POSITION_TOO_OLD);
 
-        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, Duration.ofSeconds(4)))
+        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, /* historyId= */ -1, Duration.ofSeconds(4)))
                 .hasMessageContaining("UNAVAILABLE");
     }
 
@@ -77,7 +79,7 @@ class WatchTest extends FakeClusterFixture {
         home.handler = request -> createError(ErrorCode.POSITION_TOO_OLD);
 
         // The first polls may end before the connection is open.
-        waitUntil(() -> catchThrowable(() -> client.pollChanges(GROUP, 5, Duration.ofMillis(300)))
+        waitUntil(() -> catchThrowable(() -> client.pollChanges(GROUP, 5, /* historyId= */ -1, Duration.ofMillis(300)))
                 .getMessage()
                 .contains("POSITION_TOO_OLD"));
     }
@@ -85,7 +87,7 @@ class WatchTest extends FakeClusterFixture {
     @Test
     void failsInsteadOfDeadlockingOnABlockingCallInTheListener() {
         setHandlers(WatchTest::createNextChange);
-        Watch watch = client.watchGroup(GROUP, 0, new WatchListener() {
+        Watch watch = client.watchGroup(GROUP, 0, HistoryIds.NONE, new WatchListener() {
             @Override
             public void onChange(Change change) {
                 commitEmptyWrite(TIMEOUT);
@@ -99,18 +101,20 @@ class WatchTest extends FakeClusterFixture {
         nodes.forEach(node -> node.isSilent = true);
         home.isSilent = false;
         home.handler = request -> createError(ErrorCode.POSITION_TOO_OLD);
-        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, TIMEOUT)).hasMessageContaining("POSITION_TOO_OLD");
+        assertThatThrownBy(() -> client.pollChanges(GROUP, 5, /* historyId= */ -1, TIMEOUT))
+                .hasMessageContaining("POSITION_TOO_OLD");
 
         nodes.get(2).handler = WatchTest::createNextChange;
         nodes.get(2).isSilent = false;
 
-        assertThat(client.pollChanges(GROUP, 5, TIMEOUT).getPosition()).isEqualTo(6);
+        assertThat(client.pollChanges(GROUP, 5, /* historyId= */ -1, TIMEOUT).getPosition())
+                .isEqualTo(6);
     }
 
     @Test
     void recoversWithAResponseThatOutlastsItsPoll() {
         setHandlers(request -> createError(ErrorCode.NO_MAJORITY));
-        Watch watch = client.watchGroup(GROUP, 0, listener);
+        Watch watch = client.watchGroup(GROUP, 0, HistoryIds.NONE, listener);
         waitUntil(() -> !events.isEmpty());
 
         nodes.forEach(node -> node.responseDelayMillis = 3_000);
@@ -138,7 +142,8 @@ class WatchTest extends FakeClusterFixture {
         long position = request.getWatch().getAfterPosition() + 1;
         return Response.newBuilder()
                 .setPosition(position)
-                .addChanges(Change.newBuilder().setPosition(position))
+                .setHistoryId(-position)
+                .addChanges(Change.newBuilder().setPosition(position).setHistoryId(-position))
                 .build();
     }
 }

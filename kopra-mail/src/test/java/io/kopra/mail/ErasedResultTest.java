@@ -14,7 +14,7 @@ class ErasedResultTest {
 
     @Test
     void erasedResultIsCommittedWithoutAValue() {
-        Committed erased = new Committed(ID, 1, ByteString.EMPTY, /* isResultErased= */ true);
+        Committed erased = new Committed(ID, 1, /* historyId= */ 1, ByteString.EMPTY, /* isResultErased= */ true);
 
         assertThat(List.<TransactionResult<?>>of(
                         MailClient.parseOutcome(erased, Actions.BOOK_SLOTS::parseResult),
@@ -25,7 +25,7 @@ class ErasedResultTest {
 
     @Test
     void emptyResultIsNoChange() {
-        Committed empty = new Committed(ID, 1, ByteString.EMPTY);
+        Committed empty = new Committed(ID, 1, /* historyId= */ 1, ByteString.EMPTY);
 
         assertThat(MailClient.parseOutcome(empty, Actions.DELETE_MESSAGE::parseResult)
                         .value())

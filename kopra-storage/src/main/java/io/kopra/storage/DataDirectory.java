@@ -26,10 +26,11 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class DataDirectory implements Closeable {
     private static final String FORMAT_FILE = "FORMAT";
-    private static final String FORMAT = "kopra-data 6";
+    private static final String FORMAT = "kopra-data 7";
 
     /** The current format only adds fields and rows to these, which their releases would ignore. */
-    private static final List<String> COMPATIBLE_FORMATS = List.of("kopra-data 3", "kopra-data 4", "kopra-data 5");
+    private static final List<String> COMPATIBLE_FORMATS =
+            List.of("kopra-data 3", "kopra-data 4", "kopra-data 5", "kopra-data 6");
 
     private static final String MIGRATED_FORMAT = "kopra-data 1";
 

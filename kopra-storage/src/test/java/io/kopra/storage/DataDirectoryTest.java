@@ -41,8 +41,8 @@ class DataDirectoryTest {
 
     @Test
     void refusesUnknownFormat() throws IOException {
-        Files.writeString(path.resolve("FORMAT"), "kopra-data 7\n");
-        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("has format 'kopra-data 7'");
+        Files.writeString(path.resolve("FORMAT"), "kopra-data 8\n");
+        assertThatThrownBy(() -> DataDirectory.open(path)).hasMessageContaining("has format 'kopra-data 8'");
     }
 
     @Test
@@ -50,7 +50,7 @@ class DataDirectoryTest {
         Files.createFile(path.resolve("LOCK"));
         Files.writeString(path.resolve("FORMAT.tmp"), "kop");
         DataDirectory.open(path).close();
-        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 6");
+        assertThat(path.resolve("FORMAT")).hasContent("kopra-data 7");
     }
 
     @Test

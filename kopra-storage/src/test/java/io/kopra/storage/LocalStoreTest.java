@@ -274,7 +274,7 @@ class LocalStoreTest {
         assertThat(listStoreFiles("")).hasSameElementsAs(expectedFiles);
 
         openStore().close();
-        assertThat(formatFile).hasContent("kopra-data 6");
+        assertThat(formatFile).hasContent("kopra-data 7");
     }
 
     /** Other processes change the free space too, so only a sample between two equal measurements is compared. */

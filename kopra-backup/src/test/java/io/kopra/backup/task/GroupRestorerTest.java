@@ -60,13 +60,14 @@ class GroupRestorerTest {
     @Test
     void repeatsAChunkWhoseResultIsErased() {
         TransactionId id = TransactionId.fromName("chunk");
-        Committed erased = new Committed(id, 1, ByteString.EMPTY, /* isResultErased= */ true);
+        Committed erased = new Committed(id, 1, /* historyId= */ 1, ByteString.EMPTY, /* isResultErased= */ true);
 
         assertThat(GroupRestorer.getNextChunkIndex(3, 9, erased)).isEqualTo(3);
         assertThat(GroupRestorer.getNextChunkIndex(8, 9, erased))
                 .as("after the last chunk")
                 .isEqualTo(9);
-        assertThat(GroupRestorer.getNextChunkIndex(3, 9, new Committed(id, 1, Counters.encodeCounter(5))))
+        assertThat(GroupRestorer.getNextChunkIndex(
+                        3, 9, new Committed(id, 1, /* historyId= */ 1, Counters.encodeCounter(5))))
                 .isEqualTo(5);
     }
 }

@@ -11,44 +11,39 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.AsyncKopraClient;
+import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import java.time.Duration;
 import java.util.function.BiFunction;
-import java.util.function.ToLongBiFunction;
 
 /**
  * One way of sending a request and waiting for its result. A failure throws.
  *
- * @param writer returns the position of the commit
+ * @param writer returns a watch of the changes after the commit
  * @param poller waits for the changes after a position
  */
 record Caller(
         String name,
         BiFunction<String, ReadRequest, Response> reader,
-        ToLongBiFunction<String, Writes> writer,
-        BiFunction<String, Long, Response> poller) {
+        BiFunction<String, Writes, WatchRequest> writer,
+        BiFunction<String, WatchRequest, Response> poller) {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     static Caller createBlocking(KopraClient client) {
         return new Caller(
                 "blocking",
                 (groupId, read) -> client.executeRead(groupId, read, TIMEOUT),
-                (groupId, writes) -> client.commitWrites(groupId, writes, TIMEOUT)
-                        .requireCommitted()
-                        .position(),
-                (groupId, position) -> client.pollChanges(groupId, position, TIMEOUT));
+                (groupId, writes) -> createWatch(client.commitWrites(groupId, writes, TIMEOUT)),
+                (groupId, watch) -> client.pollChanges(groupId, watch, TIMEOUT));
     }
 
     static Caller createAsynchronous(AsyncKopraClient client) {
         return new Caller(
                 "asynchronous",
                 (groupId, read) -> client.executeRead(groupId, read, TIMEOUT).join(),
-                (groupId, writes) -> client.commitWrites(groupId, writes, TIMEOUT)
-                        .join()
-                        .requireCommitted()
-                        .position(),
-                (groupId, position) ->
-                        client.pollChanges(groupId, position, TIMEOUT).join());
+                (groupId, writes) -> createWatch(
+                        client.commitWrites(groupId, writes, TIMEOUT).join()),
+                (groupId, watch) -> client.pollChanges(groupId, watch, TIMEOUT).join());
     }
 
     static Caller createUnary(Channel channel) {
@@ -61,27 +56,38 @@ record Caller(
                             .setTransactionId(TransactionId.generateId(System.currentTimeMillis())
                                     .bytes())
                             .setWrites(writes);
-                    return executeUnary(channel, groupId, Request.newBuilder().setCommit(commit))
-                            .getPosition();
+                    Response response =
+                            executeUnary(channel, groupId, Request.newBuilder().setCommit(commit));
+                    return createWatch(response.getPosition(), response.getHistoryId());
                 },
-                (groupId, position) -> executeUnary(
-                        channel,
-                        groupId,
-                        Request.newBuilder().setWatch(WatchRequest.newBuilder().setAfterPosition(position))));
+                (groupId, watch) ->
+                        executeUnary(channel, groupId, Request.newBuilder().setWatch(watch)));
     }
 
-    long commitWrites(String groupId, Writes writes) {
-        return writer.applyAsLong(groupId, writes);
+    WatchRequest commitWrites(String groupId, Writes writes) {
+        return writer.apply(groupId, writes);
     }
 
-    /** Waits for the changes after {@code afterPosition}, and returns the last position. Throws if none arrives. */
-    long awaitChange(String groupId, long afterPosition) {
-        Response response = poller.apply(groupId, afterPosition);
+    /** Waits for the changes that {@code watch} requests, and returns the next watch. Throws if none arrives. */
+    WatchRequest awaitChange(String groupId, WatchRequest watch) {
+        Response response = poller.apply(groupId, watch);
         if (response.getChangesCount() == 0) {
             throw new IllegalStateException(
-                    "Group %s has no change after position %d".formatted(groupId, afterPosition));
+                    "Group %s has no change after position %d".formatted(groupId, watch.getAfterPosition()));
         }
-        return response.getPosition();
+        return createWatch(response.getPosition(), response.getHistoryId());
+    }
+
+    private static WatchRequest createWatch(CommitOutcome outcome) {
+        CommitOutcome.Committed commit = outcome.requireCommitted();
+        return createWatch(commit.position(), commit.historyId());
+    }
+
+    private static WatchRequest createWatch(long afterPosition, long historyId) {
+        return WatchRequest.newBuilder()
+                .setAfterPosition(afterPosition)
+                .setHistoryId(historyId)
+                .build();
     }
 
     private static Response executeUnary(Channel channel, String groupId, Request.Builder request) {

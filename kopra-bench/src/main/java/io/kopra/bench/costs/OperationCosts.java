@@ -3,6 +3,7 @@ package io.kopra.bench.costs;
 import io.grpc.ManagedChannel;
 import io.kopra.api.Key;
 import io.kopra.api.Limits;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -157,18 +159,19 @@ public final class OperationCosts {
     private void measureNotifications(SampleGroup group, Caller caller) {
         int commitCount = SAMPLES_PER_COMMIT * sampleFactor;
         Writes put = SampleGroup.createPuts(SampleGroup.TEMPORARY_ROWS, 0, 1, SampleGroup.ROW_BYTES);
-        AtomicLong position = new AtomicLong();
+        AtomicReference<WatchRequest> watch = new AtomicReference<>(caller.commitWrites(group.groupId(), put));
+        Runnable awaitChange = () -> watch.updateAndGet(request -> caller.awaitChange(group.groupId(), request));
         timeOperation(
                 "poll one change",
                 group,
                 caller,
                 commitCount,
-                () -> position.set(caller.commitWrites(group.groupId(), put)),
-                () -> caller.awaitChange(group.groupId(), position.get() - 1));
+                () -> caller.commitWrites(group.groupId(), put),
+                awaitChange);
         Writes message = group.createMessage();
         timeOperation("send a message and watch", group, caller, commitCount, () -> {}, () -> {
             caller.commitWrites(otherGroupId, message);
-            position.set(caller.awaitChange(group.groupId(), position.get()));
+            awaitChange.run();
         });
     }
 

@@ -5,6 +5,7 @@ import io.kopra.bench.measure.Arrival;
 import io.kopra.bench.measure.BudgetClass;
 import io.kopra.bench.measure.Operation;
 import io.kopra.bench.workload.PendingEffects.Effect;
+import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.TransactionResult;
 import io.kopra.mail.AccountRecount;
 import io.kopra.mail.Actions;
@@ -67,17 +68,20 @@ final class FanoutWorkload implements Workload {
                             Actions.SAVE_CONTACT,
                             Contact.newBuilder().setName(groupId).build())
                     .join();
-            long position = result.outcome().requireCommitted().position();
+            Committed commit = result.outcome().requireCommitted();
             if (Objects.requireNonNull(result.value()).getSequence() != 1) {
                 throw RunContext.createExistingGroupException(groupId);
             }
             if (group < guestCount) {
-                context.getSites().getClient(home).watchGroup(groupId, position, change -> {
-                    for (Mutation mutation : change.getMutationsList()) {
-                        Organizer.findSavedEvent(mutation)
-                                .ifPresent(event -> deliveries.observeEffect(new Effect(groupId, event.getEventId())));
-                    }
-                });
+                context.getSites()
+                        .getClient(home)
+                        .watchGroup(groupId, commit.position(), commit.historyId(), change -> {
+                            for (Mutation mutation : change.getMutationsList()) {
+                                Organizer.findSavedEvent(mutation)
+                                        .ifPresent(event ->
+                                                deliveries.observeEffect(new Effect(groupId, event.getEventId())));
+                            }
+                        });
             }
         });
     }

@@ -41,8 +41,8 @@ public record RunContext(
         }
     }
 
-    /** Creates a group at its home with one row, and returns its position. */
-    long createGroup(String groupId, int homeSite, Key key, ByteString value) {
+    /** Creates a group at its home with one row, and returns its commit. */
+    CommitOutcome.Committed createGroup(String groupId, int homeSite, Key key, ByteString value) {
         applyPlacement(groupId, homeSite);
         ConditionalWrite write = new ConditionalWriteBuilder()
                 .requireAbsent(key)
@@ -54,7 +54,7 @@ public record RunContext(
                 && refused.error().getCode() == ErrorCode.CONDITION_FAILED) {
             throw createExistingGroupException(groupId);
         }
-        return outcome.requireCommitted().position();
+        return outcome.requireCommitted();
     }
 
     static RuntimeException createExistingGroupException(String groupId) {

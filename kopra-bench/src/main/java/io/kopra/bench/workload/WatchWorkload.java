@@ -15,6 +15,7 @@ import io.kopra.bench.measure.Arrival;
 import io.kopra.bench.measure.BudgetClass;
 import io.kopra.bench.measure.Operation;
 import io.kopra.bench.workload.PendingEffects.Effect;
+import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.ReadMode;
 import io.kopra.client.TransactionResult;
 import java.util.List;
@@ -60,17 +61,21 @@ final class WatchWorkload implements Workload {
 
     @Override
     public void loadGroups() throws InterruptedException {
-        long[] positions = new long[groupIds.size()];
+        Committed[] commits = new Committed[groupIds.size()];
         context.sweeper()
                 .loadGroups(
                         groupIds.size(),
-                        group -> positions[group] =
+                        group -> commits[group] =
                                 context.createGroup(groupIds.get(group), SITE, COUNTER_KEY, Counters.encodeCounter(0)));
         heapBytesBefore = measureSettledHeapBytes();
         IntStream.range(0, groupIds.size())
                 .forEach(group -> context.getSites()
                         .getClient(SITE)
-                        .watchGroup(groupIds.get(group), positions[group], change -> observeChange(group, change)));
+                        .watchGroup(
+                                groupIds.get(group),
+                                commits[group].position(),
+                                commits[group].historyId(),
+                                change -> observeChange(group, change)));
     }
 
     @Override

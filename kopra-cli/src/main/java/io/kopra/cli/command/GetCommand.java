@@ -7,6 +7,7 @@ import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.client.AsyncKopraClient;
 import io.kopra.client.ValueResult;
+import java.util.HexFormat;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,7 +36,8 @@ public final class GetCommand implements KopraCommand {
             ValueResult result = client.getValue(groupId, rowKey, read.getMode(), connection.getTimeout())
                     .get();
             JsonObject json = new JsonObject();
-            json.addProperty("position", result.position());
+            HistoryIdOption.addPosition(json, result.position(), result.historyId());
+            json.addProperty("reset_token", HexFormat.of().toHexDigits(result.resetToken()));
             encoding.addField(json, "value", result.value());
             if (result.value() == null) {
                 terminal.printProgress("No such row at position " + result.position());

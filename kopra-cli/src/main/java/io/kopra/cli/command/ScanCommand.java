@@ -14,6 +14,7 @@ import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.client.KopraClient;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,7 +109,8 @@ public final class ScanCommand implements KopraCommand {
             }
         }
         JsonObject json = new JsonObject();
-        json.addProperty("position", transaction.getPosition());
+        HistoryIdOption.addPosition(json, transaction.getPosition(), transaction.getHistoryId());
+        json.addProperty("reset_token", HexFormat.of().toHexDigits(transaction.getResetToken()));
         json.add("rows", rows);
         json.addProperty("has_more", hasMore);
         return CommandResult.createSuccess(json, "");

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Change;
@@ -63,6 +64,9 @@ public final class WatchCommand implements KopraCommand {
     @Nullable
     Long afterPosition;
 
+    @Mixin
+    HistoryIdOption historyIdOption = new HistoryIdOption();
+
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only changes to keys that start with this.")
     String prefix = "";
 
@@ -79,6 +83,7 @@ public final class WatchCommand implements KopraCommand {
 
     private final JsonArray changes = new JsonArray();
     private long position;
+    private long historyId;
     private long changeCount;
     private long jsonBytes;
     private boolean isFinished;
@@ -89,21 +94,26 @@ public final class WatchCommand implements KopraCommand {
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
         checkArgument(maxChangeCount > 0, "--count must be positive, but is %s", maxChangeCount);
-        checkArgument(afterPosition == null || afterPosition >= 0, "--after-position must not be negative");
+        historyId = historyIdOption.parseHistoryId("--after-position", afterPosition);
         try (AsyncKopraClient client = connection.openClient()) {
-            position = afterPosition != null
-                    ? afterPosition
-                    : client.executeRead(groupId, ReadRequest.getDefaultInstance(), connection.getTimeout())
-                            .get()
-                            .getPosition();
-            terminal.printProgress("Watching after position " + position);
+            if (afterPosition == null) {
+                Response current = client.executeRead(
+                                groupId, ReadRequest.getDefaultInstance(), connection.getTimeout())
+                        .get();
+                position = current.getPosition();
+                historyId = current.getHistoryId();
+            } else {
+                position = afterPosition;
+            }
+            terminal.printProgress("Watching after position " + HistoryIds.formatPosition(position, historyId));
             try {
                 followChanges(client, terminal);
             } catch (InterruptedException _) {
                 // The usual end of a watch.
             }
         }
-        CommandResult result = CommandResult.createSuccess(Map.of("position", position, "changes", changes), "");
+        CommandResult result = CommandResult.createSuccess(
+                Map.of("position", position, "history_id", HistoryIds.formatId(historyId), "changes", changes), "");
         return failure == null ? result : result.withError(ExitStatus.FAILURE, CommandError.fromRequestError(failure));
     }
 
@@ -123,7 +133,9 @@ public final class WatchCommand implements KopraCommand {
                 handleResponse(
                         client.pollChanges(
                                         groupId,
-                                        request.setAfterPosition(position).build(),
+                                        request.setAfterPosition(position)
+                                                .setHistoryId(historyId)
+                                                .build(),
                                         timeout,
                                         Duration.ofNanos(remainingNanos).minus(timeout))
                                 .get(),
@@ -155,12 +167,14 @@ public final class WatchCommand implements KopraCommand {
         for (Change change : response.getChangesList()) {
             boolean acceptsMore = printChange(change, terminal);
             position = change.getPosition();
+            historyId = change.getHistoryId();
             isFinished = !acceptsMore || ++changeCount == maxChangeCount;
             if (isFinished) {
                 return;
             }
         }
-        position = Math.max(position, response.getPosition());
+        position = response.getPosition();
+        historyId = response.getHistoryId();
     }
 
     /** Returns whether the output accepts more changes. */
@@ -193,7 +207,7 @@ public final class WatchCommand implements KopraCommand {
             mutations.add(mutationJson);
         }
         JsonObject json = new JsonObject();
-        json.addProperty("position", change.getPosition());
+        HistoryIdOption.addPosition(json, change.getPosition(), change.getHistoryId());
         json.add("mutations", mutations);
         return json;
     }

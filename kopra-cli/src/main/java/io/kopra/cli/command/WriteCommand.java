@@ -1,8 +1,7 @@
 package io.kopra.cli.command;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.gson.JsonObject;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -38,6 +37,9 @@ abstract class WriteCommand implements KopraCommand {
     @Nullable
     Long basePosition;
 
+    @Mixin
+    HistoryIdOption historyIdOption = new HistoryIdOption();
+
     @Option(
             names = "--transaction-id",
             paramLabel = "ID",
@@ -62,8 +64,8 @@ abstract class WriteCommand implements KopraCommand {
     public final CommandResult runCommand(Terminal terminal) throws Exception {
         CommitRequest.Builder commit = CommitRequest.newBuilder();
         setAction(commit);
+        commit.setHistoryId(historyIdOption.parseHistoryId("--base-position", basePosition));
         if (basePosition != null) {
-            checkArgument(basePosition >= 0, "--base-position must not be negative, but is %s", basePosition);
             commit.setBasePosition(basePosition);
         }
         if (transactionId != null) {
@@ -89,13 +91,17 @@ abstract class WriteCommand implements KopraCommand {
         json.addProperty("transaction_id", id);
         return switch (outcome) {
             case CommitOutcome.Committed committed -> {
-                json.addProperty("position", committed.position());
+                HistoryIdOption.addPosition(json, committed.position(), committed.historyId());
                 yield CommandResult.createSuccess(
-                        json, "committed at position " + committed.position() + describeReturnValue(committed, json));
+                        json,
+                        "committed at position "
+                                + HistoryIds.formatPosition(committed.position(), committed.historyId())
+                                + describeReturnValue(committed, json));
             }
             case CommitOutcome.Refused refused -> {
                 if (refused.error().getCode() == ErrorCode.STALE_POSITION) {
                     json.addProperty("latest_position", refused.position());
+                    json.addProperty("latest_history_id", HistoryIds.formatId(refused.historyId()));
                 }
                 yield CommandResult.createSuccess(json, "refused")
                         .withError(ExitStatus.FAILURE, CommandError.fromRequestError(refused.error()));

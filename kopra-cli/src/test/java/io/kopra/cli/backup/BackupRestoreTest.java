@@ -30,6 +30,7 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
@@ -47,8 +48,10 @@ import io.kopra.backup.task.GroupClient;
 import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.client.AdminClient;
 import io.kopra.client.CommitOutcome;
+import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
+import io.kopra.client.ValueResult;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
 import java.io.ByteArrayInputStream;
@@ -122,7 +125,7 @@ class BackupRestoreTest {
     @Test
     void restoresLargeGroupAtANewPositionAndRefusesOldPositions() {
         ByteString value = ByteString.copyFrom(new byte[100 << 10]);
-        long backupPosition = commitTransaction(
+        commitTransaction(
                 "mailbox",
                 transaction ->
                         LongStream.range(0, 40).forEach(index -> transaction.putValue(Key.fromElements(index), value)));
@@ -131,25 +134,35 @@ class BackupRestoreTest {
                         .get("row_count")
                         .getAsLong())
                 .isEqualTo(40);
-        long damagedPosition = commitTransaction("mailbox", transaction -> {
+        ValueResult backupRead = client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT);
+        commitTransaction("mailbox", transaction -> {
             transaction.deleteRange(KeyRanges.ALL_KEYS);
             transaction.putLong(KEY, 1);
         });
+        ValueResult damagedRead = client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT);
 
         long position = cluster.runBackupCommand(0, "restore", file, "--group", "mailbox")
                 .get("position")
                 .getAsLong();
         cluster.runBackupCommand(0, "restore", file, "--group", "mailbox", "--target-group", "copy");
 
-        assertThat(position).isGreaterThan(damagedPosition + 1);
+        assertThat(position).isGreaterThan(damagedRead.position() + 1);
         assertThat(readRows("mailbox")).isEqualTo(expectedRows);
         assertThat(readRows("copy")).isEqualTo(expectedRows);
-        for (long oldPosition : new long[] {backupPosition, damagedPosition}) {
-            assertThatThrownBy(() -> client.commitWrites("mailbox", oldPosition, Writes.getDefaultInstance(), TIMEOUT)
+        for (ValueResult oldRead : List.of(backupRead, damagedRead)) {
+            assertThatThrownBy(() -> client.commitWrites(
+                                    "mailbox",
+                                    oldRead.position(),
+                                    oldRead.historyId(),
+                                    Writes.getDefaultInstance(),
+                                    TIMEOUT)
                             .requireCommitted())
                     .hasMessageContaining("STALE_POSITION");
         }
-        assertThatThrownBy(() -> client.pollChanges("mailbox", position - 1, Duration.ofSeconds(1)))
+        Response staged = client.pollChanges("mailbox", damagedRead.position(), damagedRead.historyId(), TIMEOUT);
+        assertThat(staged.getPosition()).isEqualTo(position - 1);
+        assertThatThrownBy(
+                        () -> client.pollChanges("mailbox", position - 1, staged.getHistoryId(), Duration.ofSeconds(1)))
                 .hasMessageContaining("POSITION_TOO_OLD");
     }
 
@@ -179,16 +192,19 @@ class BackupRestoreTest {
                 .addMutations(Mutations.createPut(KEY.bytes(), ByteString.EMPTY))
                 .build();
         IntStream.range(0, 4).forEach(_ -> client.commitWrites(groupId, put, TIMEOUT));
-        long oldPosition =
-                client.commitWrites(groupId, put, TIMEOUT).requireCommitted().position();
+        Committed oldCommit = client.commitWrites(groupId, put, TIMEOUT).requireCommitted();
+        long oldPosition = oldCommit.position();
 
         try (TestCluster newCluster = new TestCluster(directory, "new")) {
             newCluster.runBackupCommand(0, "restore", file, scope);
             KopraClient newClient = newCluster.getClient();
             for (long count = 0; count <= oldPosition; count++) {
-                assertThatThrownBy(newClient.commitWrites(groupId, oldPosition, put, TIMEOUT)::requireCommitted)
+                assertThatThrownBy(
+                                newClient.commitWrites(groupId, oldPosition, oldCommit.historyId(), put, TIMEOUT)
+                                        ::requireCommitted)
                         .hasMessageContaining("STALE_POSITION");
-                assertThatThrownBy(() -> newClient.pollChanges(groupId, oldPosition, Duration.ofSeconds(1)))
+                assertThatThrownBy(() -> newClient.pollChanges(
+                                groupId, oldPosition, oldCommit.historyId(), Duration.ofSeconds(1)))
                         .hasMessageContaining("POSITION_TOO_OLD");
                 newClient.commitWrites(groupId, put, TIMEOUT).requireCommitted();
             }

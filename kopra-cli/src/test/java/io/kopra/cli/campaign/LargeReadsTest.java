@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.Key;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
@@ -122,8 +123,11 @@ class LargeReadsTest {
     @Test
     void survivesConcurrentWatchesOfLargeChange() {
         writeValues("watches");
-        awaitCalls(500, () -> client.getAsyncClient().pollChanges("watches", 0, Duration.ofSeconds(1)));
-        assertThat(client.pollChanges("watches", 0, TIMEOUT).getChanges(0).getMutationsCount())
+        awaitCalls(
+                500, () -> client.getAsyncClient().pollChanges("watches", 0, HistoryIds.NONE, Duration.ofSeconds(1)));
+        assertThat(client.pollChanges("watches", 0, HistoryIds.NONE, TIMEOUT)
+                        .getChanges(0)
+                        .getMutationsCount())
                 .isEqualTo(VALUE_COUNT);
     }
 

@@ -71,7 +71,7 @@ class DataFixtureTest {
         cluster.forceStartNodes("a", "b");
 
         assertCommittedData("a", 2);
-        assertThat(directory.resolve("a/FORMAT")).hasContent("kopra-data 6");
+        assertThat(directory.resolve("a/FORMAT")).hasContent("kopra-data 7");
     }
 
     @Test
@@ -83,9 +83,9 @@ class DataFixtureTest {
 
     @Test
     void refusesAnUnknownFormatVersionByNameAndKeepsTheData() throws IOException {
-        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 7\n");
+        Files.writeString(directory.resolve("a/FORMAT"), "kopra-data 8\n");
 
-        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 7", "kopra-data 6");
+        assertThatThrownBy(() -> cluster.startNodes("a")).hasMessageContainingAll("kopra-data 8", "kopra-data 7");
         assertThat(directory.resolve("a/data/wal")).isNotEmptyDirectory();
     }
 

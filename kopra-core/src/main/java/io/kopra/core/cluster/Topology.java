@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
     private final int memberId;
     private final int site;
+
     private final List<String> procedureNames;
     private final Map<Integer, Member> membersById = new HashMap<>();
     private final PendingJumps pendingJumps = new PendingJumps();
@@ -39,6 +40,7 @@ public final class Topology {
         this.shardMap = shardMap;
         this.memberId = memberId;
         this.site = site;
+
         this.procedureNames = procedureNames;
         adoptShardMap(shardMap, nowNanos);
     }

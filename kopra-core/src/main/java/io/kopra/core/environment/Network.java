@@ -5,7 +5,7 @@ import io.kopra.core.proto.Frame;
 /** One-way delivery of frames to other nodes. */
 public interface Network {
     /** The version of the peer protocol. */
-    int PROTOCOL_VERSION = 5;
+    int PROTOCOL_VERSION = 6;
 
     /** An upper bound on an encoded frame. */
     int MAX_FRAME_BYTES = 96 << 20;

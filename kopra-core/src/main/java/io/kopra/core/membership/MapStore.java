@@ -71,7 +71,7 @@ final class MapStore {
             }
             ShardMap successor = tryChange(change, onFinished);
             if (successor != null) {
-                submitRequest(createCommit(successor, response.getPosition()), onFinished, _ -> {
+                submitRequest(createCommit(successor, response), onFinished, _ -> {
                     publishMap(successor);
                     // A fallback may have given the version to another map, which every node then has instead.
                     onFinished.accept(
@@ -133,14 +133,15 @@ final class MapStore {
         return null;
     }
 
-    private Request.Builder createCommit(ShardMap shardMap, long basePosition) {
+    private Request.Builder createCommit(ShardMap shardMap, Response base) {
         Environment environment = runtime.environment();
         TransactionId id = TransactionId.generateId(
                 Math.max(minTransactionMillis, environment.clock().getWallMillis()), environment.random());
         return Request.newBuilder()
                 .setCommit(CommitRequest.newBuilder()
                         .setTransactionId(id.bytes())
-                        .setBasePosition(basePosition)
+                        .setBasePosition(base.getPosition())
+                        .setHistoryId(base.getHistoryId())
                         .setWrites(Writes.newBuilder()
                                 .addMutations(Mutations.createPut(MAP_KEY, shardMap.toByteString()))));
     }

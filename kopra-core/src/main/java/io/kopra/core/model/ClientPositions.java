@@ -1,6 +1,7 @@
 package io.kopra.core.model;
 
 import io.kopra.api.Positions;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.GroupState;
@@ -82,5 +83,14 @@ public final class ClientPositions {
     /** {@code state} is the state after {@code logPosition}. Position 0 is the empty group under every offset. */
     public static long computePosition(long logPosition, long baseOffset, GroupStateOrBuilder state) {
         return logPosition == 0 ? 0 : logPosition + computeOffset(baseOffset, state);
+    }
+
+    /** Returns what a read of {@code state}, the state after {@code logPosition}, tells its client. */
+    public static ReadVersion computeVersion(
+            long logPosition, long baseOffset, long shardResetToken, GroupState state) {
+        return new ReadVersion(
+                computePosition(logPosition, baseOffset, state),
+                HistoryChain.getHistoryId(logPosition, state),
+                shardResetToken ^ state.getResetToken());
     }
 }

@@ -96,7 +96,8 @@ final class RunningNode implements Membership.Host {
         replicas = new ReplicaCache(runtime, topology, batches, recovered, nodeRecord.getIncarnation());
         ShardTerms terms = new ShardTerms(topology, batches, recovered.terms());
         ReplicaLog replicaLog = new ReplicaLog(runtime, topology, batches, replicas, recovered);
-        localVoter = new LocalVoter(topology, terms, incarnation);
+        runId = nodeRecord.getRunsList().getLast().getRunId();
+        localVoter = new LocalVoter(topology, terms, incarnation, runId);
         GroupMessenger groupMessenger = new GroupMessenger(localVoter, messenger);
         clocks = new ClusterClocks(runtime, topology, messenger, incarnation);
         // The first incarnation of a member has granted nothing, unless its disk has lost an earlier one.
@@ -117,7 +118,6 @@ final class RunningNode implements Membership.Host {
                 peerRecords,
                 isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(),
                 evaluator);
-        runId = nodeRecord.getRunsList().getLast().getRunId();
         listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,

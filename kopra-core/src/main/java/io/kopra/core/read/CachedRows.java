@@ -2,6 +2,7 @@ package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.PageBuilder;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
@@ -24,15 +25,15 @@ final class CachedRows {
     private static final int MAX_UNWRITTEN_EFFECTS = 4;
     private static final int MAX_UNWRITTEN_BYTES = 4 << 10;
 
-    /** The user rows of a group, at the client position {@code position}. */
-    record Source(int shard, RowSpace space, long position, List<ByteString> unwrittenEffects) {
+    /** The user rows of a group, at {@code version}. */
+    record Source(int shard, RowSpace space, ReadVersion version, List<ByteString> unwrittenEffects) {
         /** Returns null if a read of the replica's rows needs a worker. */
-        static @Nullable Source fromReplica(Replica replica, long position) {
+        static @Nullable Source fromReplica(Replica replica, ReadVersion version) {
             return replica.hasRows() && !replica.exceedsUnwrittenEffects(MAX_UNWRITTEN_EFFECTS, MAX_UNWRITTEN_BYTES)
                     ? new Source(
                             replica.getShard(),
                             RowSpace.getUserSpace(replica.getState()),
-                            position,
+                            version,
                             replica.copyUnwrittenEffects())
                     : null;
         }
@@ -40,9 +41,9 @@ final class CachedRows {
 
     private final ResponseEncoder encoder = new ResponseEncoder();
 
-    /** Like {@link #tryExecuteQueries}, for any read of {@code replica}, whose client position is {@code position}. */
+    /** Like {@link #tryExecuteQueries}, for any read of {@code replica}, which is at {@code version}. */
     @Nullable
-    ByteString tryExecuteRequest(Storage storage, Replica replica, long position, Request request) {
+    ByteString tryExecuteRequest(Storage storage, Replica replica, ReadVersion version, Request request) {
         List<RowQuery> queries = new ArrayList<>(2);
         for (Query query : request.getRead().getQueriesList()) {
             RowQuery rowQuery = queries.size() < MAX_QUERIES ? RowQuery.fromQuery(query) : null;
@@ -51,7 +52,7 @@ final class CachedRows {
             }
             queries.add(rowQuery);
         }
-        Source source = Source.fromReplica(replica, position);
+        Source source = Source.fromReplica(replica, version);
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
             return source == null
                     ? null
@@ -74,7 +75,7 @@ final class CachedRows {
             long requestId,
             List<RowQuery> queries,
             ReadMode mode) {
-        encoder.startResponse(requestId, source.position());
+        encoder.startResponse(requestId, source.version());
         try (GroupRows storedRows = snapshot.openGroup(groupKey, mode)) {
             GroupRows rows = source.unwrittenEffects().isEmpty()
                     ? storedRows

@@ -1,6 +1,7 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.ReadVersion;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.StoreSnapshot;
@@ -104,11 +105,13 @@ final class ImmediateReads {
             return false;
         }
         long shardOffset = ClientPositions.computeBaseOffset(topology.getShardMap(), voters.getRecord());
+        long shardResetToken = voters.getRecord().getResetToken();
         Replica replica = replicas.findHeapReplica(read.getGroupId());
         if (replica != null) {
             CachedRows.Source source = CachedRows.Source.fromReplica(
                     replica,
-                    ClientPositions.computePosition(replica.getCommitPosition(), shardOffset, replica.getState()));
+                    ClientPositions.computeVersion(
+                            replica.getCommitPosition(), shardOffset, shardResetToken, replica.getState()));
             if (source == null || !currentReads.isCurrent(replica, voters, evidence)) {
                 return false;
             }
@@ -125,7 +128,10 @@ final class ImmediateReads {
                 new CachedRows.Source(
                         shard,
                         RowSpace.getUserSpace(group.usesAlternateRows()),
-                        shardOffset + group.position(),
+                        new ReadVersion(
+                                shardOffset + group.position(),
+                                group.historyId(),
+                                shardResetToken ^ group.resetToken()),
                         List.of()),
                 currentReads.recordLocalRead(read.getGroupId(), group));
         return true;

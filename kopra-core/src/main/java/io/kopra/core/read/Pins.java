@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.api.ReadVersion;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
@@ -52,7 +53,7 @@ final class Pins {
     /** A group's rows at one position. */
     static final class Pin {
         final String groupId;
-        final long position;
+        final ReadVersion version;
         final GroupState state;
         private final StoreSnapshot snapshot;
         private final ByteString groupKey;
@@ -67,12 +68,12 @@ final class Pins {
         /** The reads in progress, plus one while the pin is in the table. */
         private int referenceCount = 1;
 
-        private Pin(long id, long certificateId, Replica replica, long position, StoreSnapshot snapshot) {
+        private Pin(long id, long certificateId, Replica replica, ReadVersion version, StoreSnapshot snapshot) {
             this.id = id;
             this.certificateId = certificateId;
             this.snapshot = snapshot;
             groupId = replica.getGroupId();
-            this.position = position;
+            this.version = version;
             state = replica.getState();
             groupKey = replica.getGroupKey();
             unwrittenEffects = replica.copyUnwrittenEffects();
@@ -154,7 +155,7 @@ final class Pins {
                 pinId,
                 call.getCertificateId(),
                 replica,
-                localVoter.getClientPosition(replica),
+                localVoter.getReadVersion(replica),
                 runtime.environment().storage().acquireSnapshot());
         assignPin(pin, call.getConnectionId(), IDLE_TIMEOUT_NANOS);
         if (call.getConnectionId() != 0) {

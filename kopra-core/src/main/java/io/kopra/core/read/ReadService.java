@@ -1,7 +1,9 @@
 package io.kopra.core.read;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
@@ -170,10 +172,7 @@ public final class ReadService {
         ReadRequest read = call.getRequest().getRead();
         ByteString response = !read.getCreatesPin() && checkRead(read, call.getCall(), replica) == null
                 ? cachedRows.tryExecuteRequest(
-                        runtime.environment().storage(),
-                        replica,
-                        localVoter.getClientPosition(replica),
-                        call.getRequest())
+                        runtime.environment().storage(), replica, localVoter.getReadVersion(replica), call.getRequest())
                 : null;
         if (response != null) {
             call.sendResponse(StoredMessages.parseMessage(Response.parser(), response));
@@ -193,8 +192,7 @@ public final class ReadService {
             return false;
         }
         ReadRequest read = call.getRequest().getRead();
-        long position = localVoter.getClientPosition(replica);
-        Response.Builder response = Response.newBuilder().setPosition(position);
+        Response.Builder response = localVoter.getReadVersion(replica).createResponse();
         RequestError error = checkRead(read, call.getCall(), replica);
         if (error != null) {
             call.sendResponse(response.setError(error).build());
@@ -213,10 +211,16 @@ public final class ReadService {
 
     private @Nullable RequestError checkRead(ReadRequest read, Call call, Replica replica) {
         long position = localVoter.getClientPosition(replica);
-        if (read.getConsistency() == Consistency.EXACT && position != read.getPosition()) {
-            return KopraException.createError(
-                    ErrorCode.STALE_POSITION,
-                    "The group is at position %d, not %d".formatted(position, read.getPosition()));
+        if (read.getConsistency() == Consistency.EXACT) {
+            ReadVersion version = localVoter.getReadVersion(replica);
+            if (!version.matchesPosition(read.getPosition(), read.getHistoryId())) {
+                return KopraException.createError(
+                        ErrorCode.STALE_POSITION,
+                        "The group is at position %s, not %s"
+                                .formatted(
+                                        HistoryIds.formatPosition(version.position(), version.historyId()),
+                                        HistoryIds.formatPosition(read.getPosition(), read.getHistoryId())));
+            }
         }
         // A group with no entry is at position 0 under every offset, and has still passed the positions before a jump.
         long passedPosition = Math.max(position, localVoter.getPositionOffset(replica));
@@ -262,10 +266,7 @@ public final class ReadService {
     private void queryPin(VoterSet voters, Pins.Pin pin, ReadJob job) {
         PendingCall call = job.getCall();
         ReadRequest read = call.getRequest().getRead();
-        Response header = Response.newBuilder()
-                .setPosition(pin.position)
-                .setPinId(read.getPinId())
-                .build();
+        Response header = pin.version.createResponse().setPinId(read.getPinId()).build();
         if (pin.hasLargeEffects()) {
             job.markLarge();
         }

@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.kopra.api.Limits;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Row;
 import io.kopra.core.environment.CacheMissException;
 import io.kopra.core.environment.GroupRows;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * Encodes one {@link Response} at a time, copying each row from the store's memory to its place in the message. It throws
@@ -23,16 +25,19 @@ final class ResponseEncoder implements GroupRows.ValueSink, GroupRows.RowSink {
     private static final int MAX_ENVELOPE_BYTES = 1 << 10;
 
     private final byte[] bytes = new byte[MAX_RESULT_BYTES + MAX_ENVELOPE_BYTES];
+    private final ByteBuffer littleEndianBytes = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     private int byteCount;
     private int countedBytes;
     private int resultOffset;
     private int remainingRowCount;
 
-    void startResponse(long requestId, long position) {
+    void startResponse(long requestId, ReadVersion version) {
         byteCount = 0;
         countedBytes = 0;
         writeField(Response.REQUEST_ID_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT, requestId);
-        writeField(Response.POSITION_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT, position);
+        writeField(Response.POSITION_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT, version.position());
+        writeFixed64(Response.HISTORY_ID_FIELD_NUMBER, version.historyId());
+        writeFixed64(Response.RESET_TOKEN_FIELD_NUMBER, version.resetToken());
     }
 
     /** Starts a {@link QueryResult}. {@code rowLimit} is positive, and limits a scan. */
@@ -92,6 +97,12 @@ final class ResponseEncoder implements GroupRows.ValueSink, GroupRows.RowSink {
         writeLength(fieldNumber, contentBytes);
         source.get(offset, bytes, byteCount, contentBytes);
         byteCount += contentBytes;
+    }
+
+    private void writeFixed64(int fieldNumber, long value) {
+        writeVarint(fieldNumber << 3 | WireFormat.WIRETYPE_FIXED64);
+        littleEndianBytes.putLong(byteCount, value);
+        byteCount += Long.BYTES;
     }
 
     private void writeLength(int fieldNumber, int contentBytes) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
@@ -28,12 +29,18 @@ final class HeaderCache {
     private static final int POSITION_FIELD = 0;
 
     private static final int JUMP_OFFSET_FIELD = 8;
-    private static final int PLACEMENT_FIELD = 16;
-    private static final int BALLOT_SITE_FIELD = 20;
-    private static final int ALTERNATE_ROWS_FIELD = 21;
-    private static final int HEADER_LENGTH_FIELD = 22;
-    private static final int ID_LENGTH_FIELD = 23;
-    private static final int ID_FIELD = 24;
+    private static final int HISTORY_ID_FIELD = 16;
+    private static final int PLACEMENT_FIELD = 24;
+    private static final int BALLOT_SITE_FIELD = 28;
+    private static final int FLAGS_FIELD = 29;
+    private static final int HEADER_LENGTH_FIELD = 30;
+    private static final int ID_LENGTH_FIELD = 31;
+    private static final int ID_FIELD = 32;
+
+    private static final int ALTERNATE_ROWS_FLAG = 1;
+
+    /** Few groups have a {@code reset_token}, so it takes no field, and is parsed from the header. */
+    private static final int RESET_TOKEN_FLAG = 2;
 
     private static final int MAX_SLOTS_PER_HEADER = 4;
     private static final int MAX_HEADER_BYTES = 255;
@@ -111,14 +118,21 @@ final class HeaderCache {
         ByteBuffer chunk = getChunk(slot);
         int offset = getOffset(slot);
         long position = chunk.getLong(offset + POSITION_FIELD);
-        return position == 0
+        if (position == 0) {
+            return null;
+        }
+        int flags = chunk.get(offset + FLAGS_FIELD);
+        GroupHeader header = (flags & RESET_TOKEN_FLAG) == 0 ? GroupHeader.getDefaultInstance() : findHeader(groupId);
+        return header == null
                 ? null
                 : new IdleGroup(
                         position,
+                        chunk.getLong(offset + HISTORY_ID_FIELD),
+                        header.getState().getResetToken(),
                         chunk.getLong(offset + JUMP_OFFSET_FIELD),
                         decodePlacement(chunk.getInt(offset + PLACEMENT_FIELD)),
                         chunk.get(offset + BALLOT_SITE_FIELD),
-                        chunk.get(offset + ALTERNATE_ROWS_FIELD) != 0);
+                        (flags & ALTERNATE_ROWS_FLAG) != 0);
     }
 
     /** {@code header} is the encoded header of {@code replica} as it is now. */
@@ -186,12 +200,15 @@ final class HeaderCache {
         boolean isIdle = replica.hasRows() && replica.isFullyCommitted();
         long position =
                 isIdle ? ClientPositions.computePosition(replica.getCommitPosition(), 0, replica.getState()) : 0;
+        int flags = (replica.getState().getUsesAlternateRows() ? ALTERNATE_ROWS_FLAG : 0)
+                | (replica.getState().getResetToken() == 0 ? 0 : RESET_TOKEN_FLAG);
         ByteBuffer.wrap(content)
                 .putLong(POSITION_FIELD, position)
+                .putLong(HISTORY_ID_FIELD, HistoryChain.getHistoryId(replica.getCommitPosition(), replica.getState()))
                 .putLong(JUMP_OFFSET_FIELD, replica.getState().getJumpOffset())
                 .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
                 .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
-                .put(ALTERNATE_ROWS_FIELD, (byte) (replica.getState().getUsesAlternateRows() ? 1 : 0))
+                .put(FLAGS_FIELD, (byte) flags)
                 .put(HEADER_LENGTH_FIELD, (byte) headerBytes)
                 .put(ID_LENGTH_FIELD, (byte) id.length)
                 .put(ID_FIELD, id);

@@ -7,9 +7,16 @@ import io.kopra.core.proto.Placement;
  * has all of its effects.
  *
  * @param position the client position of the rows, without the shard's base offset; above 0
+ * @param resetToken that of the group's state
  * @param jumpOffset that of the group's state
  * @param placement without its {@code replica_change_position}
  * @param ballotSite the site of the promised ballot
  */
 public record IdleGroup(
-        long position, long jumpOffset, Placement placement, int ballotSite, boolean usesAlternateRows) {}
+        long position,
+        long historyId,
+        long resetToken,
+        long jumpOffset,
+        Placement placement,
+        int ballotSite,
+        boolean usesAlternateRows) {}

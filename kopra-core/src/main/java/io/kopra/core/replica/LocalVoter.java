@@ -1,17 +1,19 @@
 package io.kopra.core.replica;
 
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.GroupState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** This process as a voter of groups: their other voters, its ballots, and the positions that it shows to clients. */
-public record LocalVoter(Topology topology, ShardTerms terms, int incarnation) {
+public record LocalVoter(Topology topology, ShardTerms terms, int incarnation, long runId) {
     public int getSite() {
         return topology.getSite();
     }
@@ -65,6 +67,20 @@ public record LocalVoter(Topology topology, ShardTerms terms, int incarnation) {
     public long getClientPosition(Replica replica) {
         return ClientPositions.computePosition(
                 replica.getCommitPosition(), getShardOffset(replica), replica.getState());
+    }
+
+    /** Returns what a read at the commit position tells its client. The replica must have rows. */
+    public ReadVersion getReadVersion(Replica replica) {
+        return ClientPositions.computeVersion(
+                replica.getCommitPosition(),
+                getShardOffset(replica),
+                getShard(replica).getResetToken(),
+                replica.getState());
+    }
+
+    /** Returns the {@code proposerHash} of {@link HistoryChain#computeEntryId} for a group that this process leads. */
+    public long hashProposer(Replica replica) {
+        return HistoryChain.mixValue(Ballots.hashBallot(replica.getPromisedBallot()), runId);
     }
 
     public Ballot createBallot(int round, int term) {

@@ -6,6 +6,7 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.Placements;
 import io.kopra.core.proto.AcceptedEntries;
@@ -184,6 +185,11 @@ public final class Replica {
     /** Returns the state after {@code position}, which is the commit position or in the tail. */
     public GroupState getStateAt(long position) {
         return position == commitPosition ? state : getEntry(position).getState();
+    }
+
+    /** Returns the history id of the end of the log. The replica must have rows. */
+    public long getLastHistoryId() {
+        return HistoryChain.getHistoryId(lastPosition, getStateAt(lastPosition));
     }
 
     /** Returns the placement of {@link #getState}. */

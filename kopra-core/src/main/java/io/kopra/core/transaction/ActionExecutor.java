@@ -51,12 +51,11 @@ final class ActionExecutor {
     }
 
     private ByteString callProcedure(ProcedureCall call, String groupId, Authority authority, EntryBuilder entry) {
-        long position = entry.getContext().getClientPosition();
         return applyResult(
                 procedureRunner.runProcedure(
                         call,
                         groupId,
-                        position,
+                        entry.getContext().getReadVersion(),
                         entry.getUserRows(),
                         entry.getContext().action().control()),
                 authority,
@@ -77,6 +76,7 @@ final class ActionExecutor {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         Restores.discardStagedRows(entry);
         entry.getState().setIsDeleted(true);
+        entry.changeResetToken();
         Inbox.deleteDeadLetters(entry);
         Inbox.discardOwnMessages(groupId, entry);
         ResultEraser.startErasure(entry);

@@ -98,6 +98,7 @@ public final class BackupCuts {
         GroupState.Builder state = (isComplete ? append.state() : context.state()).toBuilder();
         state.getCutBuilder().setHasSavedRows(true);
         if (!isComplete) {
+            state.setHistoryId(append.state().getHistoryId());
             effects.clear();
         }
         effects.addAllMutations(collector.savedRows.values());

@@ -6,6 +6,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,11 @@ final class EntryBuilder {
     private final GroupState.Builder state;
     private long reservedBytes;
 
-    EntryBuilder(EvaluationContext context) {
+    EntryBuilder(EvaluationContext context, Call call) {
         this.context = context;
-        this.state = context.state().toBuilder();
+        this.state = context.state().toBuilder()
+                .setHistoryId(context.computeEntryId(call))
+                .clearBallotHash();
     }
 
     /** Returns the end of the log that this entry follows. */
@@ -29,7 +32,18 @@ final class EntryBuilder {
 
     /** Returns the client position of this entry. */
     long getPosition() {
-        return ClientPositions.computePosition(context.logPosition() + 1, context.shardOffset(), state);
+        return ClientPositions.computePosition(
+                context.logPosition() + 1, context.proposer().shardOffset(), state);
+    }
+
+    /** Returns a response with the position and history id of this entry. */
+    Response.Builder createResponse() {
+        return Response.newBuilder().setPosition(getPosition()).setHistoryId(state.getHistoryId());
+    }
+
+    /** Changes the group's reset token. No earlier entry of any history has this entry's id. */
+    void changeResetToken() {
+        state.setResetToken(state.getHistoryId());
     }
 
     MessageSequence createSequence(int index) {

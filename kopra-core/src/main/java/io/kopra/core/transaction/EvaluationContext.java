@@ -1,37 +1,75 @@
 package io.kopra.core.transaction;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
+import io.kopra.api.proto.Response;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.HistoryChain;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.GroupState;
 
 /**
  * The end of a group's log, against which a write is evaluated.
  *
  * @param logPosition the last position; an appended entry takes the next one
- * @param shardOffset see {@link ClientPositions#computeBaseOffset}
  * @param rows every row space at {@code logPosition}
  */
 public record EvaluationContext(
-        long logPosition, long shardOffset, GroupState state, RowReader rows, long wallMillis, ActionScope action) {
+        long logPosition, Proposer proposer, GroupState state, RowReader rows, long wallMillis, ActionScope action) {
+    /**
+     * What the leader contributes to positions, history ids and reset tokens.
+     *
+     * @param hash see {@link HistoryChain#computeEntryId}
+     * @param shardOffset see {@link ClientPositions#computeBaseOffset}
+     * @param shardResetToken the shard's part of the reset token
+     */
+    public record Proposer(long hash, long shardOffset, long shardResetToken) {}
+
     /** What the procedure or conditional write of one call runs with. {@code meteredRows} limits what it reads. */
     public record ActionScope(RowReader meteredRows, CallControl control) {}
 
-    public EvaluationContext(long logPosition, long shardOffset, GroupState state, RowReader rows, long wallMillis) {
-        this(logPosition, shardOffset, state, rows, wallMillis, new ActionScope(rows, new CallControl(false)));
+    public EvaluationContext(long logPosition, Proposer proposer, GroupState state, RowReader rows, long wallMillis) {
+        this(logPosition, proposer, state, rows, wallMillis, new ActionScope(rows, new CallControl(false)));
     }
 
     public EvaluationContext withAction(RowReader meteredRows, CallControl control) {
         return new EvaluationContext(
-                logPosition, shardOffset, state, rows, wallMillis, new ActionScope(meteredRows, control));
+                logPosition, proposer, state, rows, wallMillis, new ActionScope(meteredRows, control));
     }
 
     /** Returns {@code logPosition} as requests, responses and procedures name it. */
     public long getClientPosition() {
-        return ClientPositions.computePosition(logPosition, shardOffset, state);
+        return ClientPositions.computePosition(logPosition, proposer.shardOffset(), state);
+    }
+
+    public long getHistoryId() {
+        return HistoryChain.getHistoryId(logPosition, state);
+    }
+
+    ReadVersion getReadVersion() {
+        return ClientPositions.computeVersion(logPosition, proposer.shardOffset(), proposer.shardResetToken(), state);
+    }
+
+    /** Returns a response with the position and history id of the end of the log. */
+    Response.Builder createResponse() {
+        return Response.newBuilder().setPosition(getClientPosition()).setHistoryId(getHistoryId());
+    }
+
+    /** Returns the history id of the entry that {@code call} would append. */
+    long computeEntryId(Call call) {
+        Delivery delivery = call.getDelivery();
+        long writeHash = call.hasDelivery()
+                ? HistoryChain.mixValue(
+                        HistoryChain.hashBytes(ByteString.copyFromUtf8(delivery.getSenderGroupId())),
+                        HistoryChain.hashBytes(delivery.getSequence().toByteString()))
+                : HistoryChain.hashBytes(call.getRequest().getCommit().getTransactionId());
+        return HistoryChain.computeEntryId(getHistoryId(), proposer.hash(), writeHash);
     }
 
     /** Returns the context after an entry with {@code nextState}, whose effects {@code rows} already has. */
     public EvaluationContext createSuccessor(GroupState nextState) {
-        return new EvaluationContext(logPosition + 1, shardOffset, nextState, rows, wallMillis, action);
+        return new EvaluationContext(logPosition + 1, proposer, nextState, rows, wallMillis, action);
     }
 }

@@ -1,6 +1,7 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.TransactionId;
@@ -160,17 +161,21 @@ public final class Evaluator {
                     || firstResponse.getPosition()
                             == context.state().getLastDeletion().getPosition();
             return isDeletion && !firstResponse.hasError() && ResultEraser.isErasing(context.state())
-                    ? continueDeletion(context, firstResponse)
+                    ? continueDeletion(call, context, firstResponse)
                     : new Evaluation.Answer(firstResponse);
         }
-        if (commit.hasBasePosition() && commit.getBasePosition() < context.getClientPosition()) {
-            // No other copy can commit either, so even a resend needs no record.
-            return createAnswer(context, refusal == null ? createStaleError(commit, context) : refusal);
+        if (lacksHistoryId(commit)) {
+            return createAnswer(context, HistoryIds.createMissingIdError("base_position", commit.getBasePosition()));
         }
-        if (refusal == null && commit.getBasePosition() > context.getClientPosition()) {
-            refusal = createStaleError(commit, context);
+        if (commit.hasBasePosition()
+                && !context.getReadVersion().matchesPosition(commit.getBasePosition(), commit.getHistoryId())) {
+            refusal = refusal == null ? createStaleError(commit, context) : refusal;
+            if (commit.getBasePosition() <= context.getClientPosition()) {
+                // No other copy can commit either, so even a resend needs no record.
+                return createAnswer(context, refusal);
+            }
         }
-        EntryBuilder entry = new EntryBuilder(context);
+        EntryBuilder entry = new EntryBuilder(context, call);
         // With the id, the event loop need not copy the response.
         Response.Builder response =
                 Response.newBuilder().setRequestId(call.getRequest().getRequestId());
@@ -187,16 +192,19 @@ public final class Evaluator {
                 }
                 response.setResult(result);
             } catch (KopraException exception) {
-                entry = new EntryBuilder(context);
+                entry = new EntryBuilder(context, call);
                 response.setError(exception.getError());
             }
         }
         boolean changesGroup = entry.hasMutations() || (commit.hasSetPlacement() && !response.hasError());
         if (!changesGroup && !mayHaveOtherCopy(commit)) {
-            return new Evaluation.Answer(
-                    response.setPosition(context.getClientPosition()).build());
+            return new Evaluation.Answer(response.setPosition(context.getClientPosition())
+                    .setHistoryId(context.getHistoryId())
+                    .build());
         }
-        Response recordedResponse = response.setPosition(entry.getPosition()).build();
+        Response recordedResponse = response.setPosition(entry.getPosition())
+                .setHistoryId(entry.getState().getHistoryId())
+                .build();
         transactionRecords.recordResponse(commit, recordedResponse, entry);
         // A chunk may have replaced the outbox, which the reads of its entry do not show. A cleanup repeats the
         // receipts.
@@ -208,13 +216,19 @@ public final class Evaluator {
                 : entry.buildAppend(recordedResponse);
     }
 
+    private static boolean lacksHistoryId(CommitRequest commit) {
+        return commit.getHistoryId() == HistoryIds.NONE
+                && commit.getBasePosition() != 0
+                && commit.getBasePosition() != HistoryIds.UNREACHABLE_POSITION;
+    }
+
     /** Returns whether another copy may still arrive, which must find this copy's outcome instead of executing. */
     private static boolean mayHaveOtherCopy(CommitRequest commit) {
         return commit.getIsResend() || new TransactionId(commit.getTransactionId()).isNamed();
     }
 
-    private static Evaluation continueDeletion(EvaluationContext context, Response firstResponse) {
-        EntryBuilder entry = new EntryBuilder(context);
+    private static Evaluation continueDeletion(Call call, EvaluationContext context, Response firstResponse) {
+        EntryBuilder entry = new EntryBuilder(context, call);
         ResultEraser.continueErasure(entry);
         return buildDeletion(entry, firstResponse);
     }
@@ -226,10 +240,10 @@ public final class Evaluator {
 
     private Evaluation decideDelivery(Call call, EvaluationContext context, @Nullable RequestError refusal) {
         Delivery delivery = call.getDelivery();
-        EntryBuilder entry = new EntryBuilder(context);
+        EntryBuilder entry = new EntryBuilder(context, call);
         MessageSequence mark = Inbox.readHighWaterMark(delivery.getSenderGroupId(), entry);
         if (!OutboxKeys.isBefore(mark, delivery.getSequence())) {
-            return new Evaluation.Answer(createResponse(context.getClientPosition()));
+            return new Evaluation.Answer(context.createResponse().build());
         }
         if (!delivery.hasMessage()) {
             return createAnswer(
@@ -249,7 +263,7 @@ public final class Evaluator {
             try {
                 actionExecutor.executeMessage(message, groupId, delivery.getAuthority(), entry);
             } catch (KopraException exception) {
-                entry = new EntryBuilder(context);
+                entry = new EntryBuilder(context, call);
                 error = exception.getError();
             }
         }
@@ -261,11 +275,11 @@ public final class Evaluator {
         }
         Inbox.raiseHighWaterMark(delivery, entry);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
-        return entry.buildAppend(createResponse(entry.getPosition()));
+        return entry.buildAppend(entry.createResponse().build());
     }
 
     private static Evaluation decideErasureRepair(Call call, EvaluationContext context) {
-        EntryBuilder entry = new EntryBuilder(context);
+        EntryBuilder entry = new EntryBuilder(context, call);
         if (context.state().hasLastDeletion()) {
             if (call.getErasureRepair().getIsRestart()) {
                 ResultEraser.restartErasure(entry);
@@ -273,38 +287,31 @@ public final class Evaluator {
             ResultEraser.continueErasure(entry);
         }
         if (ResultEraser.isErasing(entry.getState())) {
-            return entry.buildAppend(DELETION_UNFINISHED.toBuilder()
-                    .setPosition(entry.getPosition())
-                    .build());
+            return entry.buildAppend(
+                    entry.createResponse().mergeFrom(DELETION_UNFINISHED).build());
         }
         return entry.hasMutations() || ResultEraser.isErasing(context.state())
-                ? entry.buildAppend(createResponse(entry.getPosition()))
-                : new Evaluation.Answer(createResponse(context.getClientPosition()));
+                ? entry.buildAppend(entry.createResponse().build())
+                : new Evaluation.Answer(context.createResponse().build());
     }
 
     private static Evaluation decideCleanup(Call call, EvaluationContext context) {
-        EntryBuilder entry = new EntryBuilder(context);
+        EntryBuilder entry = new EntryBuilder(context, call);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
         return entry.hasMutations() || call.getOutboxCleanup().getIsForced()
-                ? entry.buildAppend(createResponse(entry.getPosition()))
-                : new Evaluation.Answer(createResponse(context.getClientPosition()));
+                ? entry.buildAppend(entry.createResponse().build())
+                : new Evaluation.Answer(context.createResponse().build());
     }
 
     private static RequestError createStaleError(CommitRequest commit, EvaluationContext context) {
         return KopraException.createError(
                 ErrorCode.STALE_POSITION,
-                "base_position is " + commit.getBasePosition() + ", but the group is at position "
-                        + context.getClientPosition());
-    }
-
-    private static Response createResponse(long position) {
-        return Response.newBuilder().setPosition(position).build();
+                "base_position is " + HistoryIds.formatPosition(commit.getBasePosition(), commit.getHistoryId())
+                        + ", but the group is at position "
+                        + HistoryIds.formatPosition(context.getClientPosition(), context.getHistoryId()));
     }
 
     private static Evaluation createAnswer(EvaluationContext context, RequestError error) {
-        return new Evaluation.Answer(Response.newBuilder()
-                .setPosition(context.getClientPosition())
-                .setError(error)
-                .build());
+        return new Evaluation.Answer(context.createResponse().setError(error).build());
     }
 }

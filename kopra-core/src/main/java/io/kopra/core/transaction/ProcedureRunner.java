@@ -6,6 +6,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Procedure;
 import io.kopra.api.ProcedureRefusedException;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
@@ -30,14 +31,14 @@ final class ProcedureRunner {
 
     /** Throws {@link KopraException} to refuse the call. */
     ActionResult runProcedure(
-            ProcedureCall call, String groupId, long position, RowReader userRows, CallControl control) {
+            ProcedureCall call, String groupId, ReadVersion version, RowReader userRows, CallControl control) {
         Procedure procedure = procedures.get(call.getName());
         if (procedure == null) {
             throw new KopraException(
                     ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' is not installed on the leader");
         }
         FailureRecordingReader rows = new FailureRecordingReader(userRows);
-        BufferedTransaction transaction = new BufferedTransaction(groupId, position, rows);
+        BufferedTransaction transaction = new BufferedTransaction(groupId, () -> version, rows);
         ByteString result;
         try {
             result = procedure instanceof ControlledProcedure controlled

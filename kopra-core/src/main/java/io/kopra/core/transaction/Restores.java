@@ -91,6 +91,7 @@ final class Restores {
             ResultEraser.startErasure(entry);
         }
         RestoredTransactions.switchRecords(lastChunk, entry);
+        entry.changeResetToken();
         state.clearStagingStartPosition().getLastRestoreBuilder().setRestoreId(lastChunk.getRestoreId());
     }
 

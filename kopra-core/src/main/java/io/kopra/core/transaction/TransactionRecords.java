@@ -2,6 +2,7 @@ package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
@@ -9,6 +10,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.TransactionRecord;
@@ -68,6 +70,7 @@ final class TransactionRecords {
         TransactionId id = new TransactionId(commit.getTransactionId());
         TransactionRecord.Builder record = TransactionRecord.newBuilder()
                 .setPosition(response.getPosition())
+                .setHistoryId(response.getHistoryId())
                 .setResult(response.getResult());
         if (response.hasError()) {
             record.setError(response.getError());
@@ -136,6 +139,10 @@ final class TransactionRecords {
         }
         Response.Builder response = Response.newBuilder()
                 .setPosition(record.getPosition())
+                .setHistoryId(
+                        record.getHistoryId() == HistoryIds.NONE && record.getPosition() != 0
+                                ? HistoryChain.UNKNOWN_ID
+                                : record.getHistoryId())
                 .setResult(record.getResult())
                 .setIsResultErased(record.getIsResultErased());
         return (record.hasError() ? response.setError(record.getError()) : response).build();
@@ -179,8 +186,7 @@ final class TransactionRecords {
                         state.getTransactionFloorMillis(),
                         state.getLastRestore().getUnrecordedIdsEndMillis()),
                 Math.min(context.wallMillis(), state.getHighestTransactionMillis()));
-        return Response.newBuilder()
-                .setPosition(context.getClientPosition())
+        return context.createResponse()
                 .setError(RequestError.newBuilder()
                         .setCode(ErrorCode.TRANSACTION_ID_TOO_OLD)
                         .setMessage("The transaction id's creation time, %d ms, is before the deduplication window"

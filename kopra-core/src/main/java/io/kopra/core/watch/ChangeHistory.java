@@ -2,6 +2,7 @@ package io.kopra.core.watch;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
+import io.kopra.core.model.HistoryChain;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,12 +36,14 @@ public final class ChangeHistory {
     private static final int CHECKPOINT_INTERVAL = 256;
 
     private static final int POSITION_FIELD = 0;
-    private static final int PREVIOUS_OFFSET_FIELD = 8;
-    private static final int CHECKPOINT_OFFSET_FIELD = 16;
-    private static final int OVERFLOW_OFFSET_FIELD = 24;
-    private static final int GROUP_HASH_FIELD = 32;
-    private static final int LENGTH_FIELD = 36;
-    private static final int HEADER_BYTES = 40;
+    private static final int PREVIOUS_DISTANCE_FIELD = 8;
+    private static final int CHECKPOINT_DISTANCE_FIELD = 12;
+    private static final int OVERFLOW_OFFSET_FIELD = 16;
+    private static final int HISTORY_ID_FIELD = 24;
+    private static final int PREVIOUS_HISTORY_ID_FIELD = 32;
+    private static final int GROUP_HASH_FIELD = 40;
+    private static final int LENGTH_FIELD = 44;
+    private static final int HEADER_BYTES = 48;
 
     /** The offset of no record. */
     private static final long NO_OFFSET = 0;
@@ -94,7 +97,8 @@ public final class ChangeHistory {
     }
 
     /** Records a committed entry, and returns the group's new latest offset. */
-    long appendChange(String groupId, long position, long previousOffset, ByteString effects) {
+    long appendChange(String groupId, EntryLink link, long previousOffset, ByteString effects) {
+        long position = link.position();
         boolean isInline = effects.size() <= MAX_SMALL_ENTRY_BYTES || tryChargeQuota(groupId, effects.size());
         ByteString payload = isInline ? effects : CommittedEntry.removeValues(effects, MAX_SMALL_ENTRY_BYTES);
         if (HEADER_BYTES + payload.size() > mainRing.getCapacityBytes()) {
@@ -104,14 +108,16 @@ public final class ChangeHistory {
         if (isRecord(previousOffset, groupId, position - 1)) {
             checkpointOffset = (position - 1) % CHECKPOINT_INTERVAL == 0
                     ? previousOffset
-                    : readField(previousOffset, CHECKPOINT_OFFSET_FIELD);
+                    : readEarlierOffset(previousOffset, CHECKPOINT_DISTANCE_FIELD);
         }
         long offset = mainRing.allocateRecord(HEADER_BYTES + payload.size());
         payload.copyTo(mainRing.seekTo(offset)
                 .putLong(position)
-                .putLong(previousOffset)
-                .putLong(checkpointOffset)
+                .putInt(computeDistance(offset, previousOffset))
+                .putInt(computeDistance(offset, checkpointOffset))
                 .putLong(isInline ? NO_OFFSET : appendOverflow(effects))
+                .putLong(link.historyId())
+                .putLong(link.previousHistoryId())
                 .putInt(groupId.hashCode())
                 .putInt(payload.size()));
         return offset;
@@ -150,28 +156,14 @@ public final class ChangeHistory {
     @Nullable
     List<CommittedEntry> readEntries(
             String groupId, long latestPosition, long latestOffset, long afterPosition, int maxBytes) {
-        long position = latestPosition;
-        long offset = latestOffset;
-        long[] offsets = new long[(int) Math.min(latestPosition - afterPosition, MAX_READ_ENTRIES)];
-        while (position > afterPosition) {
-            if (!isRecord(offset, groupId, position)) {
-                return List.of();
-            }
-            if (position - afterPosition <= offsets.length) {
-                offsets[(int) (position - afterPosition - 1)] = offset;
-            }
-            long checkpointPosition = (position - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
-            boolean canSkip = checkpointPosition >= afterPosition + offsets.length;
-            offset = readField(offset, canSkip ? CHECKPOINT_OFFSET_FIELD : PREVIOUS_OFFSET_FIELD);
-            position = canSkip ? checkpointPosition : position - 1;
-        }
+        long[] offsets = findOffsets(groupId, latestPosition, latestOffset, afterPosition, MAX_READ_ENTRIES);
 
         List<CommittedEntry> entries = new ArrayList<>();
         // The entries of one read must not evict each other, or no two watches would share them.
         long heapBytes = 0;
         for (long byteCount = 0;
                 entries.size() < offsets.length && byteCount < maxBytes && heapBytes < MAX_DECODED_BYTES / 3; ) {
-            DecodedEntry decoded = tryDecodeRecord(offsets[entries.size()], ++position);
+            DecodedEntry decoded = tryDecodeRecord(offsets[entries.size()]);
             if (decoded == null) {
                 return entries.isEmpty() ? null : entries;
             }
@@ -182,7 +174,41 @@ public final class ChangeHistory {
         return entries;
     }
 
-    private @Nullable DecodedEntry tryDecodeRecord(long recordOffset, long position) {
+    /** Returns the history id of {@code position}, which is below {@code latestPosition}, or {@link HistoryChain#UNKNOWN_ID}. */
+    long findHistoryId(String groupId, long latestPosition, long latestOffset, long position) {
+        long[] offsets = findOffsets(groupId, latestPosition, latestOffset, position, 1);
+        return offsets.length == 0 ? HistoryChain.UNKNOWN_ID : readField(offsets[0], PREVIOUS_HISTORY_ID_FIELD);
+    }
+
+    /** Returns the offsets of up to {@code maxCount} records from {@code afterPosition + 1} on, or none if a record is missing. */
+    private long[] findOffsets(
+            String groupId, long latestPosition, long latestOffset, long afterPosition, int maxCount) {
+        long position = latestPosition;
+        long offset = latestOffset;
+        long[] offsets = new long[(int) Math.min(latestPosition - afterPosition, maxCount)];
+        while (position > afterPosition) {
+            if (!isRecord(offset, groupId, position)) {
+                return new long[0];
+            }
+            if (position - afterPosition <= offsets.length) {
+                offsets[(int) (position - afterPosition - 1)] = offset;
+            }
+            long checkpointPosition = (position - 1) / CHECKPOINT_INTERVAL * CHECKPOINT_INTERVAL;
+            boolean canSkip = checkpointPosition >= afterPosition + offsets.length;
+            offset = readEarlierOffset(offset, canSkip ? CHECKPOINT_DISTANCE_FIELD : PREVIOUS_DISTANCE_FIELD);
+            position = canSkip ? checkpointPosition : position - 1;
+        }
+        return offsets;
+    }
+
+    private EntryLink readLink(long offset) {
+        return new EntryLink(
+                readField(offset, POSITION_FIELD),
+                readField(offset, HISTORY_ID_FIELD),
+                readField(offset, PREVIOUS_HISTORY_ID_FIELD));
+    }
+
+    private @Nullable DecodedEntry tryDecodeRecord(long recordOffset) {
         DecodedEntry decoded = decodedEntries.get(recordOffset);
         if (decoded != null) {
             return decoded;
@@ -200,7 +226,8 @@ public final class ChangeHistory {
                 ? readPayload(overflowRing, overflowOffset)
                 : readPayload(mainRing, recordOffset + LENGTH_FIELD);
         decoded = new DecodedEntry(
-                CommittedEntry.decodeEntry(position, effects, isInOverflow || overflowOffset == NO_OFFSET),
+                CommittedEntry.decodeEntry(
+                        readLink(recordOffset), effects, isInOverflow || overflowOffset == NO_OFFSET),
                 effects.size());
         decodedBytes += decoded.estimateHeapBytes();
         tickDecodedBytes += isLarge ? decoded.estimateHeapBytes() : 0;
@@ -224,5 +251,17 @@ public final class ChangeHistory {
 
     private long readField(long offset, int field) {
         return mainRing.seekTo(offset + field).getLong();
+    }
+
+    /** Returns 0 if the record at {@code earlierOffset} has left the main ring. */
+    private int computeDistance(long offset, long earlierOffset) {
+        return earlierOffset < offset && mainRing.containsBytes(earlierOffset, HEADER_BYTES)
+                ? Math.toIntExact(offset - earlierOffset)
+                : 0;
+    }
+
+    private long readEarlierOffset(long offset, int distanceField) {
+        int distance = mainRing.seekTo(offset + distanceField).getInt();
+        return distance == 0 ? NO_OFFSET : offset - distance;
     }
 }

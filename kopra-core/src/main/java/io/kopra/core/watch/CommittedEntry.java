@@ -18,29 +18,34 @@ import java.util.List;
  * What watchers see of one entry.
  *
  * @param change has no mutations if the entry changed no user row
+ * @param previousHistoryId see {@link EntryLink}
  * @param isRestore whether the entry replaced all user rows with staged ones, which no {@code change} describes
  * @param hasValues false if the mutations only cover the keys that the entry changed
  */
-record CommittedEntry(Change change, boolean isRestore, boolean hasValues) {
+record CommittedEntry(Change change, long previousHistoryId, boolean isRestore, boolean hasValues) {
     private static final ByteString ALL_USER_KEYS = Effects.newBuilder()
             .addMutations(RowSpace.USER.createRangeDelete(KeyRanges.ALL_KEYS))
             .build()
             .toByteString();
 
     /** Every entry of a restore first changes {@link RowSpace#RESTORE}; only the last one deletes that row. */
-    static CommittedEntry decodeEntry(long position, ByteString effects, boolean hasValues) {
+    static CommittedEntry decodeEntry(EntryLink link, ByteString effects, boolean hasValues) {
         List<Mutation> mutations =
                 StoredMessages.parseMessage(Effects.parser(), effects).getMutationsList();
-        Change.Builder change = Change.newBuilder().setPosition(position);
+        Change.Builder change = Change.newBuilder().setPosition(link.position()).setHistoryId(link.historyId());
         if (!mutations.isEmpty() && RowSpace.RESTORE.containsMutation(mutations.getFirst())) {
-            return new CommittedEntry(change.build(), mutations.getFirst().hasDelete(), hasValues);
+            return new CommittedEntry(
+                    change.build(),
+                    link.previousHistoryId(),
+                    mutations.getFirst().hasDelete(),
+                    hasValues);
         }
         for (Mutation mutation : mutations) {
             if (isUserMutation(mutation)) {
                 change.addMutations(RowSpace.decodeMutation(mutation));
             }
         }
-        return new CommittedEntry(change.build(), false, hasValues);
+        return new CommittedEntry(change.build(), link.previousHistoryId(), false, hasValues);
     }
 
     private static boolean isUserMutation(Mutation mutation) {

@@ -80,6 +80,7 @@ final class RangeSelector {
                 ? change
                 : Change.newBuilder()
                         .setPosition(change.getPosition())
+                        .setHistoryId(change.getHistoryId())
                         .addAllMutations(isMerged ? mergeMutations(mutations) : mutations)
                         .build();
         lastSelection = new Selection(change, range, result);

@@ -1,5 +1,6 @@
 package io.kopra.core.watch;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Change;
@@ -7,6 +8,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.core.model.HistoryChain;
 import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +31,8 @@ final class Watch {
     /** The caller has, or the response holds, every change through this position. */
     private long position;
 
-    /** One above {@link #position}, unless that is 0. */
-    private long nextPosition;
+    /** The history id of {@link #position}. */
+    private long historyId;
 
     private Response.@Nullable Builder response;
     private int responseBytes;
@@ -42,19 +44,14 @@ final class Watch {
     @Nullable
     Watch next;
 
-    Watch(
-            long id,
-            String groupId,
-            WatchRequest request,
-            long firstPosition,
-            long deadlineNanos,
-            Consumer<Response> onResponse) {
+    Watch(long id, String groupId, WatchRequest request, long deadlineNanos, Consumer<Response> onResponse) {
+
         this.id = id;
         this.groupId = groupId;
         this.range = request.getRange();
         this.isPositionsOnly = request.getIsPositionsOnly();
         this.position = request.getAfterPosition();
-        this.nextPosition = position == 0 ? firstPosition : position + 1;
+        this.historyId = position == 0 ? HistoryIds.NONE : request.getHistoryId();
         this.deadlineNanos = deadlineNanos;
         this.onResponse = onResponse;
     }
@@ -67,8 +64,8 @@ final class Watch {
         return position;
     }
 
-    long getNextPosition() {
-        return nextPosition;
+    long getHistoryId() {
+        return historyId;
     }
 
     long getDeadlineNanos() {
@@ -85,10 +82,15 @@ final class Watch {
 
     /** Adds {@code entry}, which is above the watch's position, if it is the next one and the response has capacity. */
     void addEntry(CommittedEntry entry, RangeSelector selector) {
-        if (entry.change().getPosition() != nextPosition) {
-            reportGap();
+        long entryPosition = entry.change().getPosition();
+        if (entry.previousHistoryId() != historyId || (position != 0 && entryPosition != position + 1)) {
+            if (entryPosition == position + 1 && entry.previousHistoryId() != HistoryChain.UNKNOWN_ID) {
+                reportOtherHistory(entry.previousHistoryId());
+            } else {
+                reportGap();
+            }
         } else if (entry.isRestore()) {
-            reportError(ErrorCode.POSITION_TOO_OLD, "The group was restored at position " + nextPosition);
+            reportError(ErrorCode.POSITION_TOO_OLD, "The group was restored at position " + entryPosition);
         } else if (response == null || (!response.hasError() && responseBytes < MAX_RESPONSE_BYTES)) {
             Change change = selector.trySelectRange(entry.change(), range);
             if (change == null) {
@@ -106,7 +108,8 @@ final class Watch {
             return;
         }
         response = response == null ? Response.newBuilder() : response;
-        position = nextPosition++;
+        position = change.getPosition();
+        historyId = change.getHistoryId();
         if (change.getMutationsCount() > 0) {
             response.addChanges(change);
             responseBytes += change.getSerializedSize();
@@ -114,13 +117,24 @@ final class Watch {
     }
 
     /** Reports that the group has reached {@code latestPosition}, without the entries. Only a watch of positions survives that. */
-    void skipEntries(long latestPosition) {
+    void skipEntries(long latestPosition, long latestHistoryId) {
         if (!isPositionsOnly) {
             reportGap();
         } else if (response == null || !response.hasError()) {
             position = latestPosition;
-            response = Response.newBuilder().addChanges(Change.newBuilder().setPosition(position));
+            historyId = latestHistoryId;
+            response = Response.newBuilder()
+                    .addChanges(Change.newBuilder().setPosition(position).setHistoryId(historyId));
         }
+    }
+
+    /** Refuses the watch because the group has {@code actualHistoryId} at the watch's position. */
+    void reportOtherHistory(long actualHistoryId) {
+        reportError(
+                ErrorCode.POSITION_TOO_OLD,
+                "after_position %s is of a lost history: the group has history_id %s there"
+                        .formatted(
+                                HistoryIds.formatPosition(position, historyId), HistoryIds.formatId(actualHistoryId)));
     }
 
     private void reportGap() {
@@ -137,6 +151,7 @@ final class Watch {
     void sendResponse() {
         onResponse.accept((response == null ? Response.newBuilder() : response)
                 .setPosition(position)
+                .setHistoryId(historyId)
                 .build());
     }
 }

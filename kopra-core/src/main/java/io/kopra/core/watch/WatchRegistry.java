@@ -2,8 +2,10 @@ package io.kopra.core.watch;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.core.model.HistoryChain;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,8 +20,8 @@ import java.util.function.Predicate;
  * cache. Responses are collected as entries commit, and sent by {@link #sendResponses}. It runs on the event loop.
  */
 public final class WatchRegistry {
-    /** A replica's committed log: its first and last client position, and the last entry's offset in the history. */
-    public record LogEnd(long firstPosition, long position, long historyOffset) {}
+    /** A replica's committed log: its first and last client position, and the last entry's history id and record offset. */
+    public record LogEnd(long firstPosition, long position, long historyId, long historyOffset) {}
 
     /** At the limit, a watch that has waited this long, about 30 s by default, yields its slot. */
     static final int MIN_WAIT_TICKS = 160;
@@ -59,9 +61,12 @@ public final class WatchRegistry {
     /** Responds now from the history if the replica is past the watched position; otherwise waits. */
     public void addWatch(
             String groupId, WatchRequest request, LogEnd logEnd, long deadlineNanos, Consumer<Response> onResponse) {
-        Watch watch = new Watch(nextWatchId++, groupId, request, logEnd.firstPosition(), deadlineNanos, onResponse);
-        if (logEnd.position() > watch.getPosition() && watch.isPositionsOnly()) {
-            watch.skipEntries(logEnd.position());
+        Watch watch = new Watch(nextWatchId++, groupId, request, deadlineNanos, onResponse);
+        long actualHistoryId = findHistoryId(watch, logEnd);
+        if (actualHistoryId != watch.getHistoryId() && actualHistoryId != HistoryChain.UNKNOWN_ID) {
+            watch.reportOtherHistory(actualHistoryId);
+        } else if (logEnd.position() > watch.getPosition() && watch.isPositionsOnly()) {
+            watch.skipEntries(logEnd.position(), logEnd.historyId());
         } else if (logEnd.position() > watch.getPosition()) {
             readHistory(watch, logEnd);
         } else if (getWatchCount() >= maxWatchCount && !tryFinishOldestWatch()) {
@@ -83,24 +88,34 @@ public final class WatchRegistry {
      * Records a committed entry, and returns the group's new history offset. Waiting watches receive the entry itself,
      * also if it is too large for the history.
      */
-    public long handleCommit(String groupId, long position, long previousOffset, ByteString effects) {
+    public long handleCommit(String groupId, EntryLink link, long previousOffset, ByteString effects) {
         CommittedEntry entry = null;
         for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
-            if (watch.getPosition() < position && !watch.isPositionsOnly()) {
-                entry = entry == null ? CommittedEntry.decodeEntry(position, effects, true) : entry;
+            if (watch.getPosition() < link.position() && !watch.isPositionsOnly()) {
+                entry = entry == null ? CommittedEntry.decodeEntry(link, effects, true) : entry;
                 queueResponse(watch);
                 watch.addEntry(entry, selector);
             }
         }
-        return history.appendChange(groupId, position, previousOffset, effects);
+        return history.appendChange(groupId, link, previousOffset, effects);
     }
 
     /** Answers the watches of positions, and ends the others if the replica skipped an entry or installed a snapshot. */
-    public void handleCommitPosition(String groupId, long commitPosition) {
+    public void handleCommitPosition(String groupId, long commitPosition, long historyId) {
         for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
             if (watch.getPosition() < commitPosition) {
                 queueResponse(watch);
-                watch.skipEntries(commitPosition);
+                watch.skipEntries(commitPosition, historyId);
+            }
+        }
+    }
+
+    /** Ends the watches of one group that are below {@code commitPosition}. */
+    public void failWatchesBelow(String groupId, long commitPosition, RequestError error) {
+        for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
+            if (watch.getPosition() < commitPosition) {
+                queueResponse(watch);
+                watch.reportError(error.getCode(), error.getMessage());
             }
         }
     }
@@ -135,12 +150,23 @@ public final class WatchRegistry {
         return true;
     }
 
+    /** Returns the group's history id at the position of {@code watch}, or {@link HistoryChain#UNKNOWN_ID}. */
+    private long findHistoryId(Watch watch, LogEnd logEnd) {
+        if (watch.getPosition() == logEnd.position()) {
+            return logEnd.historyId();
+        }
+        return watch.getPosition() == 0 || watch.getPosition() > logEnd.position()
+                ? HistoryChain.UNKNOWN_ID
+                : history.findHistoryId(
+                        watch.getGroupId(), logEnd.position(), logEnd.historyOffset(), watch.getPosition());
+    }
+
     private void readHistory(Watch watch, LogEnd logEnd) {
         List<CommittedEntry> entries = history.readEntries(
                 watch.getGroupId(),
                 logEnd.position(),
                 logEnd.historyOffset(),
-                watch.getNextPosition() - 1,
+                watch.getPosition() == 0 ? logEnd.firstPosition() - 1 : watch.getPosition(),
                 Watch.MAX_RESPONSE_BYTES);
         if (entries == null) {
             watch.reportError(ErrorCode.OVERLOADED, "The node is decoding large changes for other watches");
@@ -148,7 +174,7 @@ public final class WatchRegistry {
         }
         entries.forEach(entry -> watch.addEntry(entry, selector));
         if (entries.isEmpty()) {
-            watch.skipEntries(logEnd.position());
+            watch.skipEntries(logEnd.position(), logEnd.historyId());
         }
     }
 

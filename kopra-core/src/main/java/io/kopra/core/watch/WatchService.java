@@ -1,5 +1,6 @@
 package io.kopra.core.watch;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
@@ -7,8 +8,10 @@ import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.Placements;
+import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.read.CurrentReads;
@@ -62,10 +65,17 @@ public final class WatchService {
                 capacity.watchHistoryBytes(), runtime.environment().random());
         registry = new WatchRegistry(history, Math.max(MIN_WATCH_LIMIT, capacity.maxCachedGroups() / 2));
         replicaLog.addCommitListener((replica, entry) -> replica.setHistoryOffset(registry.handleCommit(
-                replica.getGroupId(),
+                replica.getGroupId(), createLink(replica, entry), replica.getHistoryOffset(), entry.getEffects())));
+    }
+
+    /** {@code entry} is at the replica's commit position. */
+    private EntryLink createLink(Replica replica, Entry entry) {
+        long logPosition = replica.getCommitPosition();
+        boolean lacksPreviousId = logPosition > 1 && entry.getPreviousHistoryId() == HistoryIds.NONE;
+        return new EntryLink(
                 localVoter.getClientPosition(replica),
-                replica.getHistoryOffset(),
-                entry.getEffects())));
+                HistoryChain.getHistoryId(logPosition, entry.getState()),
+                lacksPreviousId ? HistoryChain.UNKNOWN_ID : entry.getPreviousHistoryId());
     }
 
     public void serveWatch(Replica replica, VoterSet voters, PendingCall call) {
@@ -76,7 +86,7 @@ public final class WatchService {
         WatchRequest request = call.getRequest().getWatch();
         long position = localVoter.getClientPosition(replica);
         boolean lacksJump = localVoter.lacksJump(replica);
-        if (request.getIsPositionsOnly() && request.getAfterPosition() <= position && !lacksJump) {
+        if (request.getIsPositionsOnly() && request.getAfterPosition() <= position && !lacksJump && replica.hasRows()) {
             startWatch(replica, voters, call);
             return;
         }
@@ -90,7 +100,10 @@ public final class WatchService {
         if (!call.isDone() && (request.getAfterPosition() <= position || runtime.isDiskFull())) {
             limitConfirmationTime(
                     call,
-                    request.getAfterPosition() == position
+                    replica.hasRows()
+                            && localVoter
+                                    .getReadVersion(replica)
+                                    .matchesPosition(request.getAfterPosition(), request.getHistoryId())
                             && !lacksJump
                             && !isBehind(replica, replica.getCommitPosition())
                             && leases.hasProcessedLists(voters));
@@ -107,6 +120,7 @@ public final class WatchService {
                     call.getOrigin().deadlineNanos() - runtime.intervals().getTickNanos());
             response = Response.newBuilder()
                     .setPosition(call.getRequest().getWatch().getAfterPosition())
+                    .setHistoryId(call.getRequest().getWatch().getHistoryId())
                     .build();
         }
         Response dueResponse = response;
@@ -150,7 +164,8 @@ public final class WatchService {
         }
         // With a jump_log_position, offset + 1 may be the position of any entry before the jump.
         long firstPosition = replica.getState().getJumpLogPosition() == 0 ? offset + 1 : 1;
-        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(firstPosition, position, replica.getHistoryOffset());
+        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(
+                firstPosition, position, localVoter.getReadVersion(replica).historyId(), replica.getHistoryOffset());
         registry.addWatch(replica.getGroupId(), request, logEnd, deadlineNanos, onResponse);
         repairIfBehind(replica);
     }
@@ -158,7 +173,16 @@ public final class WatchService {
     /** Sends what the replica's watches have collected, and repairs it ahead of unwatched groups. */
     public void advanceWatches(Replica replica) {
         if (registry.isWatched(replica.getGroupId())) {
-            registry.handleCommitPosition(replica.getGroupId(), localVoter.getClientPosition(replica));
+            long position = localVoter.getClientPosition(replica);
+            if (replica.hasRows()) {
+                registry.handleCommitPosition(
+                        replica.getGroupId(),
+                        position,
+                        localVoter.getReadVersion(replica).historyId());
+            } else {
+                // The state, and so the history id, may be that of a later position.
+                registry.failWatchesBelow(replica.getGroupId(), position, CATCHING_UP.getError());
+            }
             repairIfBehind(replica);
             registry.sendResponses(runtime.getNowNanos());
         }

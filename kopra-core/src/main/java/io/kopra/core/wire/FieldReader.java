@@ -102,11 +102,17 @@ public final class FieldReader {
     }
 
     public List<Entry> readEntries() {
+        return readEntries(/* hasPreviousIds= */ true);
+    }
+
+    /** The entries in a WAL of data formats 2 to 6 have no {@code previous_history_id}. */
+    List<Entry> readEntries(boolean hasPreviousIds) {
         List<Entry> entries = new ArrayList<>(1);
         for (int count = readInt(); count > 0; count--) {
             entries.add(Entry.newBuilder()
                     .setState(readMessage(GroupState.parser()))
                     .setEffects(readBytes())
+                    .setPreviousHistoryId(hasPreviousIds ? readLong() : 0)
                     .build());
         }
         return entries;

@@ -109,7 +109,7 @@ public final class FieldWriter {
         writeInt(entries.size());
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
-            writeMessage(entry.getState()).writeBytes(entry.getEffects());
+            writeMessage(entry.getState()).writeBytes(entry.getEffects()).writeLong(entry.getPreviousHistoryId());
         }
         return this;
     }

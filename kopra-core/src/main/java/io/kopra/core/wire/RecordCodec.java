@@ -14,10 +14,11 @@ import java.util.List;
 /** The encoding of {@code WalBatch.encoded_records}. docs/storage.md describes it. */
 public final class RecordCodec {
     private static final int GENERAL = 0;
-    private static final int ACCEPT = 1;
+    private static final int FORMAT6_ACCEPT = 1;
     private static final int PROGRESS = 2;
 
     private static final int TRANSFER = 3;
+    private static final int ACCEPT = 4;
 
     private RecordCodec() {}
 
@@ -74,13 +75,13 @@ public final class RecordCodec {
     private static GroupRecord readRecord(int kind, FieldReader input) {
         return switch (kind) {
             case GENERAL -> input.readMessage(GroupRecord.parser());
-            case ACCEPT ->
+            case ACCEPT, FORMAT6_ACCEPT ->
                 GroupRecord.newBuilder()
                         .setGroupId(input.readString())
                         .setAccepted(AcceptedEntries.newBuilder()
                                 .setBallot(input.readBallot())
                                 .setFirstPosition(input.readLong())
-                                .addAllEntries(input.readEntries()))
+                                .addAllEntries(input.readEntries(kind == ACCEPT)))
                         .build();
             case PROGRESS ->
                 GroupRecord.newBuilder()

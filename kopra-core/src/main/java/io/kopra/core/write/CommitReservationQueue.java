@@ -1,5 +1,6 @@
 package io.kopra.core.write;
 
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.Response;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.replica.LocalVoter;
@@ -148,7 +149,9 @@ final class CommitReservationQueue {
         turnId = runtime.environment().random().nextLong(1, Long.MAX_VALUE);
         turnEndNanos = runtime.getNowNanos() + computeTurnNanos(voters, lastSite);
         runtime.countEvent(EventCounts.Event.TURNS);
-        Response.Builder refusal = next.refusal().toBuilder().setPosition(localVoter.getClientPosition(replica));
+        ReadVersion version = localVoter.getReadVersion(replica);
+        Response.Builder refusal =
+                next.refusal().toBuilder().setPosition(version.position()).setHistoryId(version.historyId());
         refusal.getErrorBuilder().setTurnId(turnId);
         next.call().sendResponse(refusal.build());
     }

@@ -181,7 +181,11 @@ final class EvaluationJob {
             case Evaluation.Append(Response response, ByteString effects, GroupState state) ->
                 new Result(
                         response,
-                        Entry.newBuilder().setState(state).setEffects(effects).build());
+                        Entry.newBuilder()
+                                .setState(state)
+                                .setEffects(effects)
+                                .setPreviousHistoryId(logEnd.getHistoryId())
+                                .build());
             case Evaluation.Answer(Response response) -> new Result(response, null);
         };
     }

@@ -15,6 +15,8 @@ import io.kopra.core.execution.CrashSuspicion;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.HistoryChain;
+import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.PlacementPolicy;
@@ -252,7 +254,10 @@ public final class WritePipeline {
         long wallMillis = runtime.environment().clock().getWallMillis();
         EvaluationContext start = new EvaluationContext(
                 replica.getLastPosition(),
-                localVoter.getShardOffset(replica),
+                new EvaluationContext.Proposer(
+                        localVoter.hashProposer(replica),
+                        localVoter.getShardOffset(replica),
+                        voters.getRecord().getResetToken()),
                 createState(replica, placement),
                 rows,
                 wallMillis);
@@ -280,11 +285,22 @@ public final class WritePipeline {
     }
 
     private void proposeEmptyEntry(Replica replica, Placement placement) {
-        replicator.proposeEntries(
+        long previousId = replica.getLastHistoryId();
+        GroupState.Builder state = createState(replica, placement).toBuilder()
+                .setHistoryId(HistoryChain.computeEntryId(
+                        previousId, localVoter.hashProposer(replica), Placements.encodeSites(placement)))
+                .clearBallotHash();
+        proposeEntries(
                 replica,
                 List.of(Entry.newBuilder()
-                        .setState(createState(replica, placement))
+                        .setState(state)
+                        .setPreviousHistoryId(previousId)
                         .build()));
+    }
+
+    private void proposeEntries(Replica replica, List<Entry> entries) {
+        HistoryChain.checkEntries(replica.getGroupId(), replica.getLastHistoryId(), entries);
+        replicator.proposeEntries(replica, entries);
     }
 
     private void awaitPermit(Replica replica, WriteQueue queue, JobQueue.Permit permit) {
@@ -412,9 +428,8 @@ public final class WritePipeline {
         Shard shard = topology.getShardMap().getShards(replica.getShard());
         int recoveryCount = shard.getRecoveryCount();
         long jumpSeconds = Math.max(state.getJumpSeconds(), shard.getJumpSeconds());
-        long ballotHash = Ballots.hashBallot(replica.getPromisedBallot());
+
         return state.getPlacement().equals(placement)
-                        && state.getBallotHash() == ballotHash
                         && state.getRecoveryCount() == recoveryCount
                         && state.getJumpSeconds() == jumpSeconds
                 ? state
@@ -422,7 +437,6 @@ public final class WritePipeline {
                         .setPlacement(placement)
                         .setRecoveryCount(recoveryCount)
                         .setJumpSeconds(jumpSeconds)
-                        .setBallotHash(ballotHash)
                         .build();
     }
 
@@ -467,7 +481,7 @@ public final class WritePipeline {
         queue.requeueInputs(
                 job.getInputs().subList(results.size(), job.getInputs().size()));
         if (!entries.isEmpty()) {
-            replicator.proposeEntries(replica, entries);
+            proposeEntries(replica, entries);
         }
     }
 

@@ -26,7 +26,7 @@ class ChangeLogTest {
     private final ChangeLog changeLog = new ChangeLog(
             voter.runtime,
             voter.topology,
-            new LocalVoter(voter.topology, voter.terms, 1),
+            new LocalVoter(voter.topology, voter.terms, 1, /* runId= */ 1),
             voter.batches,
             voter.createEmptyState());
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.PageBuilder;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
@@ -26,8 +27,10 @@ class ResponseEncoderTest {
         for (int trial = 0; trial < 1_000; trial++) {
             Response.Builder expected = Response.newBuilder()
                     .setRequestId(random.nextLong() >>> trial)
-                    .setPosition(trial);
-            encoder.startResponse(expected.getRequestId(), expected.getPosition());
+                    .setPosition(trial)
+                    .setHistoryId(random.nextLong())
+                    .setResetToken(random.nextLong());
+            encoder.startResponse(expected.getRequestId(), ReadVersion.fromResponse(expected.build()));
             for (int count = random.nextInt(4); count > 0; count--) {
                 expected.addResults(random.nextBoolean() ? encodeGet() : encodeScan());
                 encoder.finishResult();
@@ -38,7 +41,7 @@ class ResponseEncoderTest {
 
     @Test
     void leavesLargeResultToWorker() {
-        encoder.startResponse(1, 1);
+        encoder.startResponse(1, new ReadVersion(1, 1, 1));
         encoder.startResult(1);
         assertThatThrownBy(() -> encoder.acceptValue(buffer, 0, content.length)).isSameAs(CacheMissException.INSTANCE);
     }

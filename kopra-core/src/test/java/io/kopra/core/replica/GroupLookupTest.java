@@ -54,7 +54,7 @@ class GroupLookupTest {
     @Test
     void describesIdleGroupByItsOwnIdOnly() {
         cacheHeader(createIdleReplica("Aa"));
-        assertThat(headers.findIdleGroup("Aa")).isEqualTo(new IdleGroup(1_007, 0, PLACEMENT, 3, true));
+        assertThat(headers.findIdleGroup("Aa")).isEqualTo(new IdleGroup(1_007, 11, 12, 0, PLACEMENT, 3, true));
         assertThat(headers.findIdleGroup("BB")).isNull();
         assertThat(headers.findHeader("BB")).isNull();
     }
@@ -80,6 +80,12 @@ class GroupLookupTest {
         replica.commitPosition = ++replica.lastPosition;
         headers.putHeader(replica, ByteString.copyFrom(new byte[300]));
         assertThat(headers.findHeader("group")).isNull();
+        assertThat(headers.findIdleGroup("group"))
+                .as("a group whose reset token is not cached")
+                .isNull();
+
+        replica.setState(replica.getState().toBuilder().clearResetToken().build());
+        headers.putHeader(replica, ByteString.copyFrom(new byte[300]));
         assertThat(headers.findIdleGroup("group").position()).isEqualTo(1_008);
     }
 
@@ -134,7 +140,8 @@ class GroupLookupTest {
             if (index == 0) {
                 assertThat(headers.tryAddInitialHeaders(initialSlots)).isTrue();
                 assertThat(headers.findHeader("group-0")).isEqualTo(ReplicaCodec.createHeader(replica, 1));
-                assertThat(headers.findIdleGroup("group-0")).isEqualTo(new IdleGroup(1_007, 0, PLACEMENT, 3, true));
+                assertThat(headers.findIdleGroup("group-0"))
+                        .isEqualTo(new IdleGroup(1_007, 11, 12, 0, PLACEMENT, 3, true));
             }
             replica.commitPosition = ++replica.lastPosition;
             cacheHeader(replica);
@@ -160,6 +167,8 @@ class GroupLookupTest {
         replica.setState(GroupState.newBuilder()
                 .setPlacement(PLACEMENT)
                 .setPositionOffset(1_000)
+                .setHistoryId(11)
+                .setResetToken(12)
                 .setUsesAlternateRows(true)
                 .build());
         return replica;

@@ -158,7 +158,7 @@ class BackupCutsTest {
                     .getMutationBuilder()
                     .setDelete(encodeText("key"));
         }
-        EntryBuilder entry = new EntryBuilder(group.createContext());
+        EntryBuilder entry = new EntryBuilder(group.createContext(), Call.getDefaultInstance());
         Inbox.storeDeadLetter(letter.build(), 0, entry);
         group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
         return letter.build();

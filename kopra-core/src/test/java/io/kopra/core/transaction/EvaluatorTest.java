@@ -48,11 +48,13 @@ class EvaluatorTest {
         TestGroup group = new TestGroup();
         group.submitCall(createCall(createPut("a", "1")));
         for (long basePosition : new long[] {0, 2}) {
-            Response response = group.submitCall(createCall(createPut("b", "2").setBasePosition(basePosition)));
+            Response response = group.submitCall(
+                    createCall(createPut("b", "2").setBasePosition(basePosition).setHistoryId(group.getHistoryId(1))));
             assertThat(response.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
             assertThat(response.getPosition()).isEqualTo(1);
         }
-        assertThat(group.submitCall(createCall(createPut("c", "3").setBasePosition(1)))
+        assertThat(group.submitCall(createCall(
+                                createPut("c", "3").setBasePosition(1).setHistoryId(group.getHistoryId(1))))
                         .getPosition())
                 .isEqualTo(2);
         assertThat(group.listUserRows()).containsExactly("a=1", "c=3");

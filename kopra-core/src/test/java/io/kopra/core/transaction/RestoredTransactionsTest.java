@@ -63,7 +63,10 @@ class RestoredTransactionsTest {
         group.restoreBackup(backup);
 
         assertThat(group.submitCall(kept))
-                .isEqualTo(Response.newBuilder().setPosition(1).build());
+                .isEqualTo(Response.newBuilder()
+                        .setPosition(1)
+                        .setHistoryId(group.getHistoryId(1))
+                        .build());
         assertThat(submitForCode(group, undone)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
         assertThat(submitForCode(group, send)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
 
@@ -71,7 +74,10 @@ class RestoredTransactionsTest {
 
         assertThat(submitForCode(group, undone)).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
         assertThat(group.submitCall(send))
-                .isEqualTo(Response.newBuilder().setPosition(6).build());
+                .isEqualTo(Response.newBuilder()
+                        .setPosition(6)
+                        .setHistoryId(group.getHistoryId(6))
+                        .build());
     }
 
     @Test
@@ -149,7 +155,7 @@ class RestoredTransactionsTest {
                 .setError(KopraException.createError(
                         ErrorCode.TRANSACTION_UNDONE, "A restore of the group undid the transaction"))
                 .build();
-        EntryBuilder entry = new EntryBuilder(group.createContext());
+        EntryBuilder entry = new EntryBuilder(group.createContext(), Call.getDefaultInstance());
         entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(
                 TransactionId.fromName("send").bytes(), placeholder.toByteString()));
         group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
@@ -371,7 +377,7 @@ class RestoredTransactionsTest {
 
     @Test
     void exportsAReceiverOfAnEarlierReleaseAsUsingQueues() {
-        EntryBuilder entry = new EntryBuilder(group.createContext());
+        EntryBuilder entry = new EntryBuilder(group.createContext(), Call.getDefaultInstance());
         entry.addMutation(RowSpace.HIGH_WATER_MARKS.createPut(
                 ByteString.copyFromUtf8("sender"), OutboxKeys.encodeSequence(OutboxKeys.NO_SEQUENCE)));
         group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));

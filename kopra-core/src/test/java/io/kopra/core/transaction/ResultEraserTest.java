@@ -67,14 +67,17 @@ class ResultEraserTest {
                 .containsExactly(
                         Response.newBuilder()
                                 .setPosition(1)
+                                .setHistoryId(group.getHistoryId(1))
                                 .setIsResultErased(true)
                                 .build(),
                         Response.newBuilder()
                                 .setPosition(2)
+                                .setHistoryId(group.getHistoryId(2))
                                 .setIsResultErased(true)
                                 .build(),
                         Response.newBuilder()
                                 .setPosition(3)
+                                .setHistoryId(group.getHistoryId(3))
                                 .setError(RequestError.newBuilder().setCode(ErrorCode.PROCEDURE_FAILED))
                                 .build());
     }
@@ -162,7 +165,10 @@ class ResultEraserTest {
         laterCalls.forEach(group::submitCall);
 
         assertThat(group.submitCall(deletion))
-                .isEqualTo(Response.newBuilder().setPosition(calls.size() + 1L).build());
+                .isEqualTo(Response.newBuilder()
+                        .setPosition(calls.size() + 1L)
+                        .setHistoryId(group.getHistoryId(calls.size() + 1L))
+                        .build());
         assertThat(countRowsWithSubject()).isZero();
         assertThat(laterCalls)
                 .noneMatch(call -> group.submitCall(call).getResult().isEmpty());
@@ -204,7 +210,7 @@ class ResultEraserTest {
     void repairErasesWhatAnEarlierReleaseHasKept(String nextRecordKey) {
         group.submitCall(createNamedCall("named", createProcedureCommit(SUBJECT)));
         group.state = group.state.toBuilder().setIsDeleted(true).build();
-        EntryBuilder entry = new EntryBuilder(group.createContext());
+        EntryBuilder entry = new EntryBuilder(group.createContext(), Call.getDefaultInstance());
         Inbox.storeDeadLetter(
                 StoredDeadLetter.newBuilder()
                         .setDeadLetter(createDeadLetter(TestCalls.GROUP_ID))
@@ -231,7 +237,10 @@ class ResultEraserTest {
         assertThat(countRowsWithSubject()).isEqualTo(2);
         assertThat(group.state.getDeadLetterCount()).isEqualTo(1);
         assertThat(group.submitCall(repair.build()))
-                .isEqualTo(Response.newBuilder().setPosition(4).build());
+                .isEqualTo(Response.newBuilder()
+                        .setPosition(4)
+                        .setHistoryId(group.getHistoryId(4))
+                        .build());
     }
 
     @Test
@@ -250,7 +259,7 @@ class ResultEraserTest {
         RestoreChunk.Builder chunk = RestoreChunk.newBuilder().setIsLast(true);
         chunk.addMessagesBuilder().setDeadLetter(createDeadLetter(TestCalls.GROUP_ID));
         chunk.addMessagesBuilder().setDeadLetter(createDeadLetter("sender"));
-        EntryBuilder entry = new EntryBuilder(group.createContext());
+        EntryBuilder entry = new EntryBuilder(group.createContext(), Call.getDefaultInstance());
 
         ClusterRestores.restoreQueues(chunk.build(), entry);
         group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
@@ -283,7 +292,7 @@ class ResultEraserTest {
                     .getMutationBuilder()
                     .setDelete(TestCalls.encodeText("key"));
         }
-        EntryBuilder entry = new EntryBuilder(group.createContext());
+        EntryBuilder entry = new EntryBuilder(group.createContext(), Call.getDefaultInstance());
         Inbox.storeDeadLetter(
                 StoredDeadLetter.newBuilder().setDeadLetter(letter).build(), 0, entry);
         group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));

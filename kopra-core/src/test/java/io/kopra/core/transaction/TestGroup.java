@@ -1,6 +1,7 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Procedure;
 import io.kopra.api.RowReader;
@@ -40,8 +41,10 @@ public final class TestGroup implements RowReader {
     private final WriteBuffer storedRows = new WriteBuffer();
     private final Evaluator evaluator;
 
+    private final List<Long> historyIds = new ArrayList<>(List.of(HistoryIds.NONE));
     public final List<Effects> log = new ArrayList<>();
     public GroupState state = GroupState.getDefaultInstance();
+    public EvaluationContext.Proposer proposer = new EvaluationContext.Proposer(0, 0, 0);
     public long wallMillis = START_MILLIS;
     public int readCount;
     public RuntimeException readFailure;
@@ -71,12 +74,16 @@ public final class TestGroup implements RowReader {
         return log.size();
     }
 
+    public long getHistoryId(long position) {
+        return historyIds.get((int) position);
+    }
+
     public Evaluator getEvaluator() {
         return evaluator;
     }
 
     public EvaluationContext createContext() {
-        return new EvaluationContext(getPosition(), 0, state, this, wallMillis);
+        return new EvaluationContext(getPosition(), proposer, state, this, wallMillis);
     }
 
     public Response submitCall(Call call) {
@@ -90,6 +97,7 @@ public final class TestGroup implements RowReader {
             append.decodeEffects().getMutationsList().forEach(storedRows::applyMutation);
             log.add(append.decodeEffects());
             state = append.state();
+            historyIds.add(state.getHistoryId());
         }
         return evaluation.response();
     }

@@ -18,6 +18,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.Call;
 import java.time.Duration;
@@ -43,7 +44,8 @@ class TransactionIdsTest {
         for (int index = 0; index < 100; index++) {
             Response response = group.submitCall(createCall(createPut("key", "value")
                     .setTransactionId(createId(TestGroup.START_MILLIS + index))
-                    .setBasePosition(index)));
+                    .setBasePosition(index)
+                    .setHistoryId(group.getHistoryId(index))));
             assertThat(response.getPosition()).isEqualTo(index + 1);
         }
         assertThat(group.readCount).isZero();
@@ -79,7 +81,8 @@ class TransactionIdsTest {
 
     @Test
     void recordsStaleResendOnlyIfItsBasePositionIsAhead() {
-        CommitRequest.Builder earlyCommit = createPut("key", "value").setBasePosition(1);
+        CommitRequest.Builder earlyCommit =
+                createPut("key", "value").setBasePosition(1).setHistoryId(HistoryChain.UNKNOWN_ID);
         Call firstCopy = createCall(earlyCommit);
         Response refusal = group.submitCall(createCall(earlyCommit.setIsResend(true)));
         assertThat(refusal.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);

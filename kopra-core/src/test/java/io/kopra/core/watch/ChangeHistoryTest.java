@@ -29,7 +29,8 @@ class ChangeHistoryTest {
             byte[] value = new byte[random.nextInt(24)];
             random.nextBytes(value);
             log.add(encodePut("key", ByteString.copyFrom(value)));
-            offsets[group] = history.appendChange("group" + group, log.size(), offsets[group], log.getLast());
+            offsets[group] =
+                    history.appendChange("group" + group, createLink(log.size()), offsets[group], log.getLast());
             if (step % 20 == 0) {
                 int lagCount = 1 + random.nextInt(Math.min(log.size(), 5_000));
                 int afterPosition = log.size() - lagCount;
@@ -42,7 +43,8 @@ class ChangeHistoryTest {
                     int expectedCount = Math.min(lagCount, ChangeHistory.MAX_READ_ENTRIES);
                     assertThat(read)
                             .isEqualTo(IntStream.range(afterPosition, afterPosition + expectedCount)
-                                    .mapToObj(index -> CommittedEntry.decodeEntry(index + 1L, log.get(index), true))
+                                    .mapToObj(index ->
+                                            CommittedEntry.decodeEntry(createLink(index + 1L), log.get(index), true))
                                     .toList());
                 }
             }
@@ -53,11 +55,11 @@ class ChangeHistoryTest {
     @Test
     void ignoresOffsetsOfOtherProcessesGroupsAndPositions() {
         ByteString effects = encodePut("key", ByteString.EMPTY);
-        long earlierOffset = new ChangeHistory(CAPACITY_BYTES, random).appendChange("group", 1, 0, effects);
-        long offset = history.appendChange("group", 1, 0, effects);
+        long earlierOffset = new ChangeHistory(CAPACITY_BYTES, random).appendChange("group", createLink(1), 0, effects);
+        long offset = history.appendChange("group", createLink(1), 0, effects);
 
         assertThat(history.readEntries("group", 1, offset, 0, 1))
-                .containsExactly(CommittedEntry.decodeEntry(1, effects, true));
+                .containsExactly(CommittedEntry.decodeEntry(createLink(1), effects, true));
         assertThat(history.readEntries("group", 1, earlierOffset, 0, 1)).isEmpty();
         assertThat(history.readEntries("other", 1, offset, 0, 1)).isEmpty();
         assertThat(history.readEntries("group", 2, offset, 1, 1)).isEmpty();
@@ -68,14 +70,17 @@ class ChangeHistoryTest {
         ChangeHistory largeHistory = new ChangeHistory(4 << 20, random);
         ByteString flags = encodePut("flags", ByteString.EMPTY);
         ByteString body = encodePut("body", ByteString.copyFrom(new byte[20_000]));
-        long offset = largeHistory.appendChange("reader", 2, largeHistory.appendChange("reader", 1, 0, flags), body);
+        long offset = largeHistory.appendChange(
+                "reader", createLink(2), largeHistory.appendChange("reader", createLink(1), 0, flags), body);
 
         for (long position = 1, uploadOffset = 0; position <= 1_000; position++) {
-            uploadOffset = largeHistory.appendChange("uploader", position, uploadOffset, body);
+            uploadOffset = largeHistory.appendChange("uploader", createLink(position), uploadOffset, body);
         }
 
         assertThat(largeHistory.readEntries("reader", 2, offset, 0, Integer.MAX_VALUE))
-                .containsExactly(CommittedEntry.decodeEntry(1, flags, true), CommittedEntry.decodeEntry(2, body, true));
+                .containsExactly(
+                        CommittedEntry.decodeEntry(createLink(1), flags, true),
+                        CommittedEntry.decodeEntry(createLink(2), body, true));
     }
 
     @Test
@@ -88,8 +93,8 @@ class ChangeHistoryTest {
             effects.addMutations(space.createPut(ByteString.copyFromUtf8("key" + index), value));
         }
 
-        long offset =
-                smallestHistory.appendChange("group", 1, 0, effects.build().toByteString());
+        long offset = smallestHistory.appendChange(
+                "group", createLink(1), 0, effects.build().toByteString());
 
         List<CommittedEntry> entries = smallestHistory.readEntries("group", 1, offset, 0, Integer.MAX_VALUE);
         assertThat(entries.stream().map(CommittedEntry::hasValues)).containsExactly(true);
@@ -101,5 +106,9 @@ class ChangeHistoryTest {
                 .addMutations(RowSpace.USER.createPut(encodeText(key), value))
                 .build()
                 .toByteString();
+    }
+
+    private static EntryLink createLink(long position) {
+        return new EntryLink(position, -position, 1 - position);
     }
 }

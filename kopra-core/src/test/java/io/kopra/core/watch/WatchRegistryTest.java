@@ -18,6 +18,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.transaction.TestCalls;
 import io.kopra.core.transaction.TestGroup;
 import java.util.ArrayList;
@@ -28,6 +29,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatchRegistryTest {
     private static final String GROUP_ID = TestCalls.GROUP_ID;
@@ -50,6 +53,7 @@ class WatchRegistryTest {
 
         Response expected = Response.newBuilder()
                 .setPosition(4)
+                .setHistoryId(group.getHistoryId(4))
                 .addChanges(createChange(1, Mutations.createPut(encodeText("a"), encodeText("1"))))
                 .addChanges(createChange(4, Mutations.createPut(encodeText("b"), encodeText("2"))))
                 .build();
@@ -94,6 +98,7 @@ class WatchRegistryTest {
 
         Response expected = Response.newBuilder()
                 .setPosition(4)
+                .setHistoryId(group.getHistoryId(4))
                 .addChanges(createChange(3, Mutations.createPut(encodeText("b"), encodeText("2"))))
                 .addChanges(createChange(
                         4,
@@ -122,13 +127,14 @@ class WatchRegistryTest {
         group.submitCall(createCall(createPut("skipped", "1")));
         commitEntry(createPut("large", "x".repeat(10_000)));
         commitEntry(createRestoreChunk(1, 0, "key", true));
-        registry.handleCommitPosition(GROUP_ID, 3);
+        registry.handleCommitPosition(GROUP_ID, 3, group.getHistoryId(3));
         registry.sendResponses(0);
         addWatch(WatchRequest.newBuilder().setIsPositionsOnly(true));
 
         Response expected = Response.newBuilder()
                 .setPosition(3)
-                .addChanges(Change.newBuilder().setPosition(3))
+                .setHistoryId(group.getHistoryId(3))
+                .addChanges(Change.newBuilder().setPosition(3).setHistoryId(group.getHistoryId(3)))
                 .build();
         assertThat(responses).containsExactly(expected, expected);
     }
@@ -136,9 +142,10 @@ class WatchRegistryTest {
     @Test
     void reportsSkippedPositionsAndRestores() {
         addWatch(0);
-        addWatch(1);
-        group.submitCall(createCall(createPut("skipped", "1")));
-        registry.handleCommitPosition(GROUP_ID, 1);
+        CommitRequest.Builder skipped = createPut("skipped", "1");
+        addWatchAfter(skipped);
+        group.submitCall(createCall(skipped));
+        registry.handleCommitPosition(GROUP_ID, 1, group.getHistoryId(1));
         commitEntry(createPut("a", "1"));
         commitEntry(createRestoreChunk(1, 0, "key", true));
         commitEntry(createPut("b", "2"));
@@ -156,8 +163,9 @@ class WatchRegistryTest {
 
     @Test
     void waitsAtLaggingReplicaUntilItPassesTheWatchedPosition() {
-        addWatch(1);
-        commitEntry(createPut("a", "1"));
+        CommitRequest.Builder first = createPut("a", "1");
+        addWatchAfter(first);
+        commitEntry(first);
         registry.sendResponses(0);
         assertThat(responses).isEmpty();
         commitEntry(createPut("b", "2"));
@@ -174,7 +182,7 @@ class WatchRegistryTest {
         registry.addWatch(
                 "other",
                 WatchRequest.getDefaultInstance(),
-                new WatchRegistry.LogEnd(1, 0, 0),
+                new WatchRegistry.LogEnd(1, 0, 0, 0),
                 DEADLINE_NANOS,
                 responses::add);
         addWatch(0);
@@ -303,6 +311,41 @@ class WatchRegistryTest {
         assertThat(responses.getLast().getPosition()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTheLatestAndAnOlderPositionWithAnotherHistoryId(boolean isPositionsOnly) {
+        commitEntry(createPut("a", "1"));
+        commitEntry(createPut("b", "2"));
+        for (int position = 1; position <= 2; position++) {
+            addWatch(
+                    WatchRequest.newBuilder().setAfterPosition(position).setIsPositionsOnly(isPositionsOnly),
+                    ~group.getHistoryId(position));
+        }
+
+        assertThat(responses)
+                .hasSize(2)
+                .allMatch(response -> response.getError().getMessage().contains("lost history"));
+    }
+
+    @Test
+    void endsBeforeAnEntryThatFollowsRecoveredRows() {
+        commitEntry(createPut("a", "1"));
+        addWatch(1);
+        group.submitCall(createCall(createPut("b", "2")));
+        historyOffset = registry.handleCommit(
+                GROUP_ID,
+                new EntryLink(2, -2, HistoryChain.computeRecoveredId(0, 1)),
+                historyOffset,
+                group.log.getLast().toByteString());
+        registry.sendResponses(0);
+        addWatch(0);
+
+        assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+        assertThat(responses.getLast().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(1L);
+    }
+
     private static CommitRequest.Builder createImport(int rowCount) {
         CommitRequest.Builder commit = TestCalls.createCommit();
         for (int index = 0; index < rowCount; index++) {
@@ -311,12 +354,23 @@ class WatchRegistryTest {
         return commit;
     }
 
-    private static Change createChange(long position, Mutation mutation) {
-        return Change.newBuilder().setPosition(position).addMutations(mutation).build();
+    private Change createChange(long position, Mutation mutation) {
+        return Change.newBuilder()
+                .setPosition(position)
+                .setHistoryId(group.getHistoryId(position))
+                .addMutations(mutation)
+                .build();
     }
 
     private static WatchRequest.Builder createRangeWatch(String start, String end) {
         return WatchRequest.newBuilder().setRange(KeyRanges.createRange(encodeText(start), encodeText(end)));
+    }
+
+    /** Watches after {@code firstCommit}, which only another replica has applied yet. */
+    private void addWatchAfter(CommitRequest.Builder firstCommit) {
+        addWatch(
+                WatchRequest.newBuilder().setAfterPosition(1),
+                new TestGroup().submitCall(createCall(firstCommit)).getHistoryId());
     }
 
     private void addWatch(long afterPosition) {
@@ -324,15 +378,23 @@ class WatchRegistryTest {
     }
 
     private void addWatch(WatchRequest.Builder request) {
-        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(1, group.getPosition(), historyOffset);
-        registry.addWatch(GROUP_ID, request.build(), logEnd, DEADLINE_NANOS, responses::add);
+        addWatch(request, group.getHistoryId(request.getAfterPosition()));
+    }
+
+    private void addWatch(WatchRequest.Builder request, long historyId) {
+        WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(
+                1, group.getPosition(), group.getHistoryId(group.getPosition()), historyOffset);
+        registry.addWatch(GROUP_ID, request.setHistoryId(historyId).build(), logEnd, DEADLINE_NANOS, responses::add);
     }
 
     private void commitEntry(CommitRequest.Builder commit) {
         group.submitCall(createCall(commit));
         historyOffset = registry.handleCommit(
                 GROUP_ID,
-                group.getPosition(),
+                new EntryLink(
+                        group.getPosition(),
+                        group.getHistoryId(group.getPosition()),
+                        group.getHistoryId(group.getPosition() - 1)),
                 historyOffset,
                 group.log.getLast().toByteString());
     }

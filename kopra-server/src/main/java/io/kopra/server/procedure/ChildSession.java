@@ -7,6 +7,7 @@ import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Procedure;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
@@ -76,7 +77,8 @@ final class ChildSession implements RowReader {
 
     private IsolatedEvent executeCall(Procedure procedure, IsolatedCall call) {
         IsolatedEvent.Builder event = IsolatedEvent.newBuilder();
-        BufferedTransaction transaction = new BufferedTransaction(call.getGroupId(), call.getPosition(), this);
+        ReadVersion version = new ReadVersion(call.getPosition(), call.getHistoryId(), call.getResetToken());
+        BufferedTransaction transaction = new BufferedTransaction(call.getGroupId(), () -> version, this);
         threadClock = SystemThreadClock.getCurrentClock();
         timer = new EvaluationTimer(threadClock, true);
         try {

@@ -94,6 +94,8 @@ final class IsolatedRunner {
                 .setCall(ProcedureCall.newBuilder().setName(name).setArgument(argument))
                 .setGroupId(transaction.getGroupId())
                 .setPosition(transaction.getPosition())
+                .setHistoryId(transaction.getHistoryId())
+                .setResetToken(transaction.getResetToken())
                 .build();
         int callHash = Objects.hash(name, argument);
         try {

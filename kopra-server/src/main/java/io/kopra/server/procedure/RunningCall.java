@@ -207,6 +207,16 @@ final class RunningCall implements Transaction {
     }
 
     @Override
+    public long getHistoryId() {
+        return getOpenTransaction().getHistoryId();
+    }
+
+    @Override
+    public long getResetToken() {
+        return getOpenTransaction().getResetToken();
+    }
+
+    @Override
     public @Nullable ByteString getValue(Key key) {
         return this.<@Nullable ByteString>readRows(() -> transaction.getValue(key));
     }

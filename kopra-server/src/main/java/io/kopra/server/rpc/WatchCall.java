@@ -74,11 +74,13 @@ final class WatchCall extends SingleRequestCall {
             sendError(response);
             return;
         }
-        long afterPosition = Math.max(response.getPosition(), request.getWatch().getAfterPosition());
+
         sendMessage(response);
         isNextRequestDue = true;
         request = request.toBuilder()
-                .setWatch(request.getWatch().toBuilder().setAfterPosition(afterPosition))
+                .setWatch(request.getWatch().toBuilder()
+                        .setAfterPosition(response.getPosition())
+                        .setHistoryId(response.getHistoryId()))
                 .build();
         onReady();
     }

@@ -275,7 +275,9 @@ class KopraServiceTest {
     void continuesAWatchFromEachResponseUntilAnError() throws Exception {
         server.callHandler = (call, onResponse) -> {
             long position = call.getRequest().getWatch().getAfterPosition();
-            Response.Builder response = StubServer.createResponse(call).setPosition(position + 10);
+            Response.Builder response =
+                    StubServer.createResponse(call).setPosition(position + 10).setHistoryId(-position - 10);
+            assertThat(call.getRequest().getWatch().getHistoryId()).isEqualTo(-position);
             if (position == 25) {
                 response.setError(KopraException.createError(ErrorCode.NO_MAJORITY, "No majority"));
             }
@@ -495,7 +497,9 @@ class KopraServiceTest {
 
     static Request createWatch(long afterPosition) {
         return Request.newBuilder()
-                .setWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition))
+                .setWatch(WatchRequest.newBuilder()
+                        .setAfterPosition(afterPosition)
+                        .setHistoryId(-afterPosition))
                 .build();
     }
 

@@ -49,6 +49,7 @@ class StalledStreamEvictorTest {
                 // The client's stub prefetches the first message.
                 boolean isFirst = call.getRequest().getWatch().getAfterPosition() == 0;
                 response.setPosition(1)
+                        .setHistoryId(-1)
                         .addResults(QueryResult.newBuilder().setValue(isFirst ? ByteString.EMPTY : WATCH_PAYLOAD));
             } else if (call.getRequest().hasCommit()) {
                 response.setResult(ROW);

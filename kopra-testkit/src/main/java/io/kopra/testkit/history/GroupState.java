@@ -11,9 +11,14 @@ import java.util.List;
  * @param listSuffix the last {@link #SUFFIX_LENGTH} entries of the list, or all of them in a final read
  */
 public record GroupState(
-        long position, long length, long checksum, List<ListEntry> latestEntries, List<ListEntry> listSuffix) {
+        long position,
+        long historyId,
+        long length,
+        long checksum,
+        List<ListEntry> latestEntries,
+        List<ListEntry> listSuffix) {
     public static final int SUFFIX_LENGTH = 3;
-    public static final GroupState EMPTY = new GroupState(0, 0, 0, List.of(), List.of());
+    public static final GroupState EMPTY = new GroupState(0, 0, 0, 0, List.of(), List.of());
 
     public GroupState {
         latestEntries = List.copyOf(latestEntries);

@@ -76,7 +76,7 @@ class ClockScenarioTest {
     void resumedLeaderDoesNotRefuseAWriteFromItsOldRows() {
         long position = commitWhileLeaderIsStopped();
         Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
-        write.getCommitBuilder().setBasePosition(position);
+        write.getCommitBuilder().setBasePosition(position).setHistoryId(script.getHistoryId(GROUP_ID, position));
         assertThat(awaitAfterHealing(script.submit(A, write.build())).getError().getCode())
                 .isNotEqualTo(ErrorCode.STALE_POSITION);
     }

@@ -218,8 +218,9 @@ class CommitScenarioTest {
     @Test
     void resendThroughAnotherSiteAfterRestartReturnsTheFirstResult() {
         Action action = script.testbed.registry().createAction();
-        CommitRequest.Builder commit =
-                script.createWrite(GROUP_ID, action).getCommit().toBuilder().setBasePosition(1);
+        CommitRequest.Builder commit = script.createWrite(GROUP_ID, action).getCommit().toBuilder()
+                .setBasePosition(1)
+                .setHistoryId(script.getHistoryId(GROUP_ID, 1));
         Response first = script.submit(
                         A, script.createRequest(GROUP_ID).setCommit(commit).build())
                 .awaitResponse();
@@ -403,6 +404,7 @@ class CommitScenarioTest {
             CommitRequest.Builder commit = client.createCommit(action.id())
                     .setWrites(action.encodeWrites(Ledger.decodeCount(read) + 1))
                     .setBasePosition(read.getPosition())
+                    .setHistoryId(read.getHistoryId())
                     .setRequestsTurn(true)
                     .setTurnId(turnId);
             client.executeRequest(

@@ -20,7 +20,6 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
-import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -403,7 +402,7 @@ class FullDiskScenarioTest {
         long firstPosition = isAhead ? script.commitWrite(A) : initialPosition;
         long secondPosition = script.commitWrite(A);
         Request watch = script.createRequest(GROUP_ID)
-                .setWatch(WatchRequest.newBuilder().setAfterPosition(firstPosition))
+                .setWatch(script.createWatchAfter(GROUP_ID, firstPosition))
                 .build();
         long startNanos = script.getNowNanos();
 

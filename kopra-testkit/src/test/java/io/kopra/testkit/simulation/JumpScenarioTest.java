@@ -19,7 +19,6 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
-import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeMessage;
@@ -283,7 +282,7 @@ class JumpScenarioTest {
                 .getPosition();
 
         Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
-        write.getCommitBuilder().setBasePosition(position);
+        write.getCommitBuilder().setBasePosition(position).setHistoryId(script.getHistoryId(GROUP_ID, position));
         assertThat(position).isGreaterThan(Positions.MIN_JUMP);
         assertThat(script.execute(site, write.build()).awaitResponse().getPosition())
                 .isEqualTo(position + 1);
@@ -297,11 +296,18 @@ class JumpScenarioTest {
         Request.Builder request = script.createRequest(GROUP_ID);
         switch (kind) {
             case "write" ->
-                request.setCommit(
-                        script.createWrite(GROUP_ID).getCommit().toBuilder().setBasePosition(1));
+                request.setCommit(script.createWrite(GROUP_ID).getCommit().toBuilder()
+                        .setBasePosition(1)
+                        .setHistoryId(script.getHistoryId(GROUP_ID, 1)));
             case "exact read" ->
-                request.setRead(Ledger.createRead(Consistency.EXACT).setPosition(1));
-            default -> request.getWatchBuilder().setAfterPosition(1).setIsPositionsOnly(!kind.equals("watch"));
+                request.setRead(Ledger.createRead(Consistency.EXACT)
+                        .setPosition(1)
+                        .setHistoryId(script.getHistoryId(GROUP_ID, 1)));
+            default ->
+                request.getWatchBuilder()
+                        .setAfterPosition(1)
+                        .setHistoryId(script.getHistoryId(GROUP_ID, 1))
+                        .setIsPositionsOnly(!kind.equals("watch"));
         }
         // The checker takes a watch of positions for one of changes.
         script.cluster.removeObserver(script.testbed.checker());
@@ -677,9 +683,11 @@ class JumpScenarioTest {
     private void assertRefusesPosition(int site, long lostPosition) {
         assertThat(script.commitWrite(site)).isGreaterThan(Positions.MIN_JUMP);
         Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
-        write.getCommitBuilder().setBasePosition(lostPosition);
-        Request.Builder watch = script.createRequest(GROUP_ID)
-                .setWatch(WatchRequest.newBuilder().setAfterPosition(lostPosition));
+        write.getCommitBuilder()
+                .setBasePosition(lostPosition)
+                .setHistoryId(script.getHistoryId(GROUP_ID, lostPosition));
+        Request.Builder watch =
+                script.createRequest(GROUP_ID).setWatch(script.createWatchAfter(GROUP_ID, lostPosition));
 
         assertThat(script.execute(site, write.build())
                         .awaitResponse()

@@ -79,7 +79,9 @@ class MapForkScenarioTest {
 
         assertThat(commitWrite(restoredGroupId)).isGreaterThan(jumpedPosition);
         Request.Builder write = script.createWrite(restoredGroupId).toBuilder();
-        write.getCommitBuilder().setBasePosition(lostPosition);
+        write.getCommitBuilder()
+                .setBasePosition(lostPosition)
+                .setHistoryId(script.getHistoryId(restoredGroupId, lostPosition));
         assertThat(script.execute(A, write.build()).awaitResponse().getError().getCode())
                 .isEqualTo(ErrorCode.STALE_POSITION);
     }

@@ -282,7 +282,7 @@ class MembershipScenarioTest {
 
         Response response = Response.newBuilder().setPosition(position).build();
         for (int pollCount = 0; pollCount < 5 && !response.hasError(); pollCount++) {
-            WatchRequest.Builder watch = WatchRequest.newBuilder().setAfterPosition(response.getPosition());
+            WatchRequest.Builder watch = script.createWatchAfter(GROUP_ID, response.getPosition());
             response = script.submit(
                             A, script.createRequest(GROUP_ID).setWatch(watch).build())
                     .awaitResponse();

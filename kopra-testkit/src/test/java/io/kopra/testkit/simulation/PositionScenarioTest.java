@@ -23,6 +23,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
@@ -327,7 +328,8 @@ class PositionScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {A, C, E})
     void watchFromBeyondTheEndOfTheLogIsRefused(int site) {
-        assertThat(submitWatch(site, 2).awaitResponse().getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+        assertThat(submitUnknownWatch(site, 2).awaitResponse().getError().getCode())
+                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
     }
 
     @Test
@@ -385,7 +387,7 @@ class PositionScenarioTest {
         heal.run();
         script.runFor(3 * LEASE_NANOS);
 
-        assertThat(submitWatch(C, Positions.MIN_JUMP + 1)
+        assertThat(submitUnknownWatch(C, Positions.MIN_JUMP + 1)
                         .awaitResponse()
                         .getError()
                         .getMessage())
@@ -420,13 +422,17 @@ class PositionScenarioTest {
 
     private Request createCommit(long basePosition) {
         Request.Builder request = script.createWrite(GROUP_ID).toBuilder();
-        request.getCommitBuilder().setBasePosition(basePosition);
+        request.getCommitBuilder()
+                .setBasePosition(basePosition)
+                .setHistoryId(script.getHistoryId(GROUP_ID, basePosition));
         return request.build();
     }
 
     private Request createExactRead(long position) {
         return script.createRequest(GROUP_ID)
-                .setRead(Ledger.createRead(Consistency.EXACT).setPosition(position))
+                .setRead(Ledger.createRead(Consistency.EXACT)
+                        .setPosition(position)
+                        .setHistoryId(script.getHistoryId(GROUP_ID, position)))
                 .build();
     }
 
@@ -438,7 +444,17 @@ class PositionScenarioTest {
         return script.submit(
                 site,
                 script.createRequest(GROUP_ID)
-                        .setWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition))
+                        .setWatch(script.createWatchAfter(GROUP_ID, afterPosition))
+                        .build());
+    }
+
+    private PendingResponse submitUnknownWatch(int site, long afterPosition) {
+        return script.submit(
+                site,
+                script.createRequest(GROUP_ID)
+                        .setWatch(WatchRequest.newBuilder()
+                                .setAfterPosition(afterPosition)
+                                .setHistoryId(HistoryChain.UNKNOWN_ID))
                         .build());
     }
 }

@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Redirect;
-import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
@@ -132,7 +131,7 @@ class ReturnScenarioTest {
         ScriptedCluster.PendingResponse watch = script.submit(
                 B,
                 script.createRequest(groupId)
-                        .setWatch(WatchRequest.newBuilder().setAfterPosition(3))
+                        .setWatch(script.createWatchAfter(groupId, 3))
                         .build());
         script.runFor(3 * ROUND_TRIP_NANOS);
         assertThat(watch.isAnswered()).isFalse();

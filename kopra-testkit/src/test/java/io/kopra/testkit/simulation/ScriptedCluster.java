@@ -2,6 +2,9 @@ package io.kopra.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaStatus;
@@ -9,6 +12,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings.ReadPolicy;
 import io.kopra.core.model.NodeSettings.Timing;
@@ -32,6 +36,7 @@ import io.kopra.testkit.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -81,6 +86,13 @@ final class ScriptedCluster {
     final class PendingResponse {
         private final List<Response> responses = new ArrayList<>();
 
+        private void addResponse(Request request, Response response) {
+            responses.add(response);
+            if (!response.hasError()) {
+                historyIds.put(request.getGroupId(), response.getPosition(), response.getHistoryId());
+            }
+        }
+
         boolean isAnswered() {
             return !responses.isEmpty();
         }
@@ -96,6 +108,7 @@ final class ScriptedCluster {
     final List<SentMessage> sentMessages = new ArrayList<>();
     private final LivenessChecker liveness;
     private final Set<String> groupIds = new TreeSet<>();
+    private final Table<String, Long, Long> historyIds = HashBasedTable.create();
 
     ScriptedCluster() {
         this(Timing.DEFAULT);
@@ -263,6 +276,18 @@ final class ScriptedCluster {
                 .build();
     }
 
+    /** Returns the history id that came with {@code position} in the latest successful response that named it. */
+    long getHistoryId(String groupId, long position) {
+        return position == 0
+                ? HistoryIds.NONE
+                : Objects.requireNonNull(
+                        historyIds.get(groupId, position), "No response has named position " + position);
+    }
+
+    WatchRequest.Builder createWatchAfter(String groupId, long position) {
+        return WatchRequest.newBuilder().setAfterPosition(position).setHistoryId(getHistoryId(groupId, position));
+    }
+
     Request.Builder createRequest(String groupId) {
         groupIds.add(groupId);
         return Request.newBuilder().setGroupId(groupId);
@@ -271,7 +296,12 @@ final class ScriptedCluster {
     /** Sends one copy to the node of {@code site}. */
     PendingResponse submit(int site, Request request) {
         PendingResponse pending = new PendingResponse();
-        assertThat(testbed.client().submitCopy(getMachine(site), request, TIMEOUT_NANOS, pending.responses::add))
+        assertThat(testbed.client()
+                        .submitCopy(
+                                getMachine(site),
+                                request,
+                                TIMEOUT_NANOS,
+                                response -> pending.addResponse(request, response)))
                 .isTrue();
         return pending;
     }
@@ -279,7 +309,8 @@ final class ScriptedCluster {
     /** Sends {@code request} through a client in {@code site}, which retries and fails over. */
     PendingResponse execute(int site, Request request) {
         PendingResponse pending = new PendingResponse();
-        testbed.client().executeRequest(site, request, 5 * TIMEOUT_NANOS, pending.responses::add);
+        testbed.client()
+                .executeRequest(site, request, 5 * TIMEOUT_NANOS, response -> pending.addResponse(request, response));
         return pending;
     }
 

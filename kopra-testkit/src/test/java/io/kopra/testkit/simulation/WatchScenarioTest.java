@@ -15,7 +15,6 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.SetPlacement;
-import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +73,7 @@ class WatchScenarioTest {
     void idleWatchAtWitnessEndsWithNoChangeInEveryPhaseOfATick() {
         List<Response> responses = new ArrayList<>();
         Request watch = script.createRequest(GROUP_ID)
-                .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                .setWatch(script.createWatchAfter(GROUP_ID, 1))
                 .build();
         for (int index = 0; index < 100; index++) {
             script.testbed
@@ -93,7 +92,7 @@ class WatchScenarioTest {
                 .mapToObj(_ -> script.submit(
                         E,
                         script.createRequest(GROUP_ID)
-                                .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                                .setWatch(script.createWatchAfter(GROUP_ID, 1))
                                 .build()))
                 .toList();
         script.runFor(LEASE_NANOS / 2);
@@ -131,7 +130,7 @@ class WatchScenarioTest {
         Response response = script.submit(
                         C,
                         script.createRequest(GROUP_ID)
-                                .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                                .setWatch(script.createWatchAfter(GROUP_ID, 1))
                                 .build())
                 .awaitResponse();
 
@@ -193,9 +192,8 @@ class WatchScenarioTest {
         return script.submit(
                 site,
                 script.createRequest(groupId)
-                        .setWatch(WatchRequest.newBuilder()
-                                .setAfterPosition(afterPosition)
-                                .setIsPositionsOnly(isPositionsOnly))
+                        .setWatch(
+                                script.createWatchAfter(groupId, afterPosition).setIsPositionsOnly(isPositionsOnly))
                         .build());
     }
 
@@ -203,7 +201,7 @@ class WatchScenarioTest {
         PendingResponse watch = script.submit(
                 site,
                 script.createRequest(GROUP_ID)
-                        .setWatch(WatchRequest.newBuilder().setAfterPosition(1))
+                        .setWatch(script.createWatchAfter(GROUP_ID, 1))
                         .build());
         script.runFor(LEASE_NANOS / 4);
         assertThat(watch.isAnswered()).isFalse();

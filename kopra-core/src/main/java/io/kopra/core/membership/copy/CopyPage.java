@@ -1,10 +1,12 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ChosenState;
@@ -409,8 +411,9 @@ final class CopyPage {
         // In a resync, a group that lacks rows gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {
             runtime.countEvent(EventCounts.Event.EMPTIED_GROUPS);
-            // The rows change without an entry, so the position must change with them.
+            // The rows change without an entry, so the history id must change with them.
             GroupState.Builder state = localVoter.applyJump(replica, replica.getState()).toBuilder()
+                    .setHistoryId(HistoryChain.computeRecoveredId(HistoryIds.NONE, replica.getCommitPosition()))
                     .clearOutboxMessageCount()
                     .clearFirstOutboxPosition()
                     .clearLastOutboxPosition()

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.core.catchup.SnapshotChunks;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Entry;
@@ -171,6 +172,9 @@ final class CopyStream implements AutoCloseable {
                 if (header.getCommitPosition() < commitPosition) {
                     // Other members have decided by the latest placement whether they hold rows.
                     record.getInstalledStateBuilder()
+                            .setHistoryId(HistoryChain.computeRecoveredId(
+                                    HistoryChain.getHistoryId(header.getCommitPosition(), header.getState()),
+                                    commitPosition))
                             .setPlacement(receiver.getLostState().getPlacement())
                             .setPositionOffset(receiver.getLostState().getPositionOffset())
                             .setJumpOffset(receiver.getLostState().getJumpOffset())

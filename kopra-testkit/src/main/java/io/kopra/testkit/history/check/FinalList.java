@@ -47,13 +47,14 @@ final class FinalList {
 
     /** Returns the state after {@code length} appends, or null if the list has no such prefix. */
     @Nullable
-    GroupState findState(long position, long length, int suffixLength) {
+    GroupState findState(long position, long historyId, long length, int suffixLength) {
         if (length < 0 || length > entries.size()) {
             return null;
         }
         int end = (int) length;
         return new GroupState(
                 position,
+                historyId,
                 length,
                 checksums[end],
                 entries.subList(Math.max(0, end - 1), end),

@@ -1,5 +1,6 @@
 package io.kopra.testkit.history.check;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.testkit.history.Event.Read;
 import io.kopra.testkit.history.Event.ReadKind;
 import io.kopra.testkit.history.Event.WatchedChange;
@@ -21,7 +22,7 @@ record ReadChecker(Map<Integer, FinalList> lists, Violations violations) {
             return;
         }
         int suffixLength = read.kind() == ReadKind.FINAL ? Integer.MAX_VALUE : GroupState.SUFFIX_LENGTH;
-        GroupState expectedState = list.findState(state.position(), state.length(), suffixLength);
+        GroupState expectedState = list.findState(state.position(), state.historyId(), state.length(), suffixLength);
         if (!state.equals(expectedState)) {
             violations.addViolation(
                     Guarantee.COMMITTED_PREFIX,
@@ -39,7 +40,7 @@ record ReadChecker(Map<Integer, FinalList> lists, Violations violations) {
         if (list == null) {
             return;
         }
-        GroupState expectedState = list.findState(change.position(), change.previousIndex() + 1, 0);
+        GroupState expectedState = list.findState(change.position(), HistoryIds.NONE, change.previousIndex() + 1, 0);
         if (expectedState == null || !expectedState.latestEntries().equals(change.entries())) {
             violations.addViolation(
                     Guarantee.WATCH, "%s is not the next append, whose state is %s", change, expectedState);

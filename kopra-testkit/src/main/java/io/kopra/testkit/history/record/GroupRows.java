@@ -111,6 +111,7 @@ final class GroupRows {
     static GroupState parseState(Response response) {
         return new GroupState(
                 response.getPosition(),
+                response.getHistoryId(),
                 parseCounter(response.getResults(0)),
                 parseCounter(response.getResults(1)),
                 parseEntries(response.getResults(2).getRowsList()),
@@ -123,6 +124,7 @@ final class GroupRows {
         LockSupport.parkNanos(pause.toNanos());
         return new GroupState(
                 transaction.getPosition(),
+                transaction.getHistoryId(),
                 length,
                 transaction.getLong(CHECKSUM_KEY),
                 parseEntries(transaction.scanRows(LATEST_PREFIX.getPrefixRange(), GroupState.SUFFIX_LENGTH)),

@@ -35,7 +35,8 @@ final class GroupWatcher implements WatchListener {
         while (true) {
             GroupState state = reads.getNewestState(group);
             lastIndex = state.length();
-            try (Watch watch = clients.getClient(site).watchGroup(clients.getGroupId(group), state.position(), this)) {
+            try (Watch watch = clients.getClient(site)
+                    .watchGroup(clients.getGroupId(group), state.position(), state.historyId(), this)) {
                 watch.getCompletion().get();
             } catch (ExecutionException e) {
                 if (!(e.getCause() instanceof KopraException failure

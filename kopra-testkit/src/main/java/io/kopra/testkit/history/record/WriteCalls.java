@@ -63,6 +63,7 @@ final class WriteCalls {
         CommitRequest.Builder commit = CommitRequest.newBuilder();
         if (form == WriteForm.BASE_POSITION) {
             commit.setBasePosition(base.position())
+                    .setHistoryId(base.historyId())
                     .setWrites(GroupRows.createPuts(base, text).addAllMessages(messages));
         } else {
             ConditionalWriteBuilder write = GroupRows.createAppend(text, drawPadding(random));

@@ -117,7 +117,11 @@ final class ResponseChecker {
         }
         requireTrue(
                 response.getPosition() >= afterPosition
-                        && response.getChangesList().equals(expectedChanges),
+                        && response.getChangesList().stream()
+                                .map(change ->
+                                        change.toBuilder().clearHistoryId().build())
+                                .toList()
+                                .equals(expectedChanges),
                 "watch",
                 "%s got %d changes of %s after position %d through %d; expected %d",
                 source,

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.workload;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
@@ -18,6 +19,10 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The operations that applications perform on one group. Each method starts one, from a client in {@code site}. */
@@ -32,6 +37,10 @@ final class GroupSession {
     private final Workload workload;
     private final SimulatedClient client;
     private final SeededRandom random;
+
+    /** By position, the history ids that responses have named. */
+    private final NavigableMap<Long, Long> historyIds = new TreeMap<>(Map.of(0L, HistoryIds.NONE));
+
     private long knownPosition;
     private long knownCount;
 
@@ -56,7 +65,8 @@ final class GroupSession {
         sendRead(
                 site,
                 drawRead(random.nextBoolean() ? Consistency.AT_LEAST : Consistency.EXACT)
-                        .setPosition(knownPosition),
+                        .setPosition(knownPosition)
+                        .setHistoryId(historyIds.lastEntry().getValue()),
                 _ -> {});
     }
 
@@ -68,7 +78,9 @@ final class GroupSession {
     }
 
     void watchChanges(int site) {
-        continueWatch(site, Math.max(0, knownPosition - random.drawLogUniform(1, 30) + 1));
+        Map.Entry<Long, Long> start =
+                Objects.requireNonNull(historyIds.ceilingEntry(knownPosition - random.drawLogUniform(1, 30) + 1));
+        continueWatch(site, start.getKey(), start.getValue());
     }
 
     void commitOptimistically(int site) {
@@ -124,6 +136,7 @@ final class GroupSession {
             CommitRequest.Builder request = createCommit(action.id())
                     .setWrites(action.encodeWrites(Ledger.decodeCount(readResponse) + 1))
                     .setBasePosition(readResponse.getPosition())
+                    .setHistoryId(readResponse.getHistoryId())
                     .setRequestsTurn(requestsTurn)
                     .setTurnId(turnId);
             sendCommit(site, request, response -> {
@@ -146,13 +159,19 @@ final class GroupSession {
         });
     }
 
-    private void continueWatch(int site, long afterPosition) {
+    private void continueWatch(int site, long afterPosition, long historyId) {
         execute(
                 site,
-                Request.newBuilder().setWatch(WatchRequest.newBuilder().setAfterPosition(afterPosition)),
+                Request.newBuilder()
+                        .setWatch(WatchRequest.newBuilder()
+                                .setAfterPosition(afterPosition)
+                                .setHistoryId(historyId)),
                 response -> {
                     if (!response.hasError() && random.drawChance(0.7)) {
-                        continueWatch(random.drawChance(0.2) ? drawSite() : site, response.getPosition());
+                        continueWatch(
+                                random.drawChance(0.2) ? drawSite() : site,
+                                response.getPosition(),
+                                response.getHistoryId());
                     }
                 });
     }
@@ -202,6 +221,7 @@ final class GroupSession {
         client.executeRequest(site, request.setGroupId(groupId).build(), timeoutNanos, response -> {
             if (!response.hasError()) {
                 knownPosition = Math.max(knownPosition, response.getPosition());
+                historyIds.put(response.getPosition(), response.getHistoryId());
             }
             onResponse.accept(response);
         });

@@ -181,7 +181,7 @@ class HistoryCheckerTest {
                 0,
                 21,
                 ReadKind.READ_ONLY_TRANSACTION,
-                new GroupState(1, 1, later.checksum(), later.latestEntries(), later.listSuffix()),
+                new GroupState(1, 1, 1, later.checksum(), later.latestEntries(), later.listSuffix()),
                 "a"));
         assertThat(checkWithFinalList(FIRST, SECOND)).containsExactly(Guarantee.COMMITTED_PREFIX);
     }
@@ -325,6 +325,7 @@ class HistoryCheckerTest {
                 .toList();
         return new GroupState(
                 position,
+                /* historyId= */ position,
                 tokens.length,
                 Stream.of(tokens).mapToLong(Token::computeChecksumDelta).sum(),
                 List.of(entries.getLast()),

@@ -154,7 +154,7 @@ class HistoryCheckTest {
         checker.onOutcome(
                 GROUP_ID,
                 new CommitOutcome.Refused(
-                        ActionRegistry.encodeTransactionId(0, action.id()), RequestError.getDefaultInstance(), 0));
+                        ActionRegistry.encodeTransactionId(0, action.id()), RequestError.getDefaultInstance(), 0, 0));
         assertViolates("refused commit", () -> chooseEntry(action, 1));
     }
 

@@ -39,6 +39,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies the groups of a running cluster to a repository. */
 public final class BackupCreator {
+    /** Which packs of earlier backups a backup reuses, and how it checks them. */
+    public enum Mode {
+        /** Shares no pack with a finished backup. */
+        FULL,
+        /** Reads every pack that it reuses. */
+        INCREMENTAL,
+        /**
+         * Reads a 32nd of the packs that it reuses. It is not the default, because up to 31 backups can then inherit a
+         * damaged pack. It suits a large repository whose storage repairs damage itself (journal/backup-pack-checks.md).
+         */
+        SAMPLED
+    }
+
     private static final int MAX_START_ATTEMPTS = 3;
     private static final Duration START_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -79,7 +92,7 @@ public final class BackupCreator {
 
     /** Copies a consistent cut of the cluster to a file, whose objects cannot be read before it is complete. */
     public BackupManifest copyClusterToFile() {
-        BackupManifest started = startBackup(new SecureRandom().nextLong(), /* isFull= */ true);
+        BackupManifest started = startBackup(new SecureRandom().nextLong(), Mode.FULL);
         try {
             List<Partition> partitions = Partition.listPartitions(started);
             BackupManifest.Builder finished =
@@ -103,15 +116,13 @@ public final class BackupCreator {
 
     /**
      * Copies a new consistent cut of the cluster. It reuses the chunks of stopped backups, and then deletes those backups.
-     *
-     * @param isFull whether the backup shares no chunk with a finished one
      */
-    public BackupManifest copyCluster(boolean isFull) {
+    public BackupManifest copyCluster(Mode mode) {
         endStoppedCut();
         long runId = new SecureRandom().nextLong();
         BackupManifest finished;
         try (CutLease lease = CutLease.acquireLease(repository, runId, CutLease.TIMEOUT)) {
-            BackupManifest started = startBackup(runId, isFull);
+            BackupManifest started = startBackup(runId, mode);
             BackupWriter.PartitionCopier copier = (partitions, findBase) -> Partitions.visitPartitions(
                     "Copying",
                     partitions,
@@ -214,12 +225,12 @@ public final class BackupCreator {
     }
 
     /** Starts a cut of the cluster, and stores its manifest. */
-    private BackupManifest startBackup(long runId, boolean isFull) {
+    private BackupManifest startBackup(long runId, Mode mode) {
         ShardMap shardMap = control.fetchCurrentMap();
         Repository.Catalog catalog = repository.readCatalog();
         BackupManifest.Builder manifest = createManifest(shardMap, catalog)
                 .setShardsPerPartition(Integer.MAX_VALUE)
-                .setIsFull(isFull);
+                .setIsFull(mode == Mode.FULL).setSamplesPacks(mode == Mode.SAMPLED);
         Set<String> baseIds = repository.listBaseIds(catalog);
         Iterator<BackupManifest> bases = streamManifests(catalog)
                 .filter(base -> baseIds.contains(base.getBackupId()))
@@ -227,7 +238,7 @@ public final class BackupCreator {
         while (bases.hasNext()) {
             BackupManifest base = bases.next();
             boolean isBaseFinished = catalog.finishedIds().contains(base.getBackupId());
-            if (isFull && (isBaseFinished || !base.getIsFull())) {
+            if (mode == Mode.FULL && (isBaseFinished || !base.getIsFull())) {
                 break;
             }
             // If the map lacks the cut, every disk may have been rolled back, and log positions may occur again.

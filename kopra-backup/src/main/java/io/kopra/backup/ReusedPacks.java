@@ -16,13 +16,13 @@ import java.util.Map;
 
 /** The packs of a base index that a partition may reuse, with their records for the new index. */
 record ReusedPacks(Map<Long, PackRecord> recordsById) {
-    /** Of this many consecutive backups that use a pack, at least one writes or reads it. */
+    /** Of this many consecutive backups with {@code samples_packs} that use a pack, at least one writes or reads it. */
     static final int CHECK_INTERVAL = 32;
 
-    /** Each backup reads at least this much, divided among its partitions, so a small one is checked whole. */
+    /** A sample has at least this size, divided among the partitions, so a small backup is checked whole. */
     private static final long MIN_CHECKED_BYTES = 256 << 20;
 
-    /** Has the homes of {@code groups} read those of their packs that were read least recently. */
+    /** Has the homes of {@code groups} read their packs: all, or with {@code samples_packs} the least recently read. */
     static ReusedPacks checkPacks(TaskRunner runner, PartitionTask work, PartitionIndex base, List<GroupEntry> groups) {
         Map<Long, GroupEntry> groupsByPackId = new HashMap<>();
         groups.forEach(group -> group.getPackIdsList().forEach(packId -> groupsByPackId.put(packId, group)));
@@ -40,7 +40,7 @@ record ReusedPacks(Map<Long, PackRecord> recordsById) {
         List<TaskRunner.Assignment<PackRecord>> checks = new ArrayList<>();
         for (PackRecord pack : packs) {
             int reuseCount = pack.getReuseCount() + 1;
-            if (remainingBytes > 0 || reuseCount >= CHECK_INTERVAL) {
+            if (!work.getManifest().getSamplesPacks() || remainingBytes > 0 || reuseCount >= CHECK_INTERVAL) {
                 GroupEntry group = requireNonNull(groupsByPackId.get(pack.getPackId()));
                 checks.add(new TaskRunner.Assignment<>(group.getGroupId(), group.getHomeSite(), pack));
                 remainingBytes -= pack.getSizeBytes();

@@ -22,16 +22,18 @@ class ReusedPacksTest implements TaskRunner {
     private final Multiset<Long> checkedPackIds = HashMultiset.create();
 
     @Test
-    void eachBackupReadsItsShareAndEveryPackIsReadWithinTheInterval() {
-        PartitionTask work = PartitionTask.newBuilder()
-                .setEndShard(1)
-                .setManifest(BackupManifest.newBuilder().setShardCount(1))
-                .build();
-        PartitionIndex.Builder index = PartitionIndex.newBuilder();
-        for (long packId = 0; packId < PACK_COUNT; packId++) {
-            index.addGroups(GroupEntry.newBuilder().addPackIds(packId))
-                    .addPacks(PackRecord.newBuilder().setPackId(packId).setSizeBytes(4 << 20));
-        }
+    void backupReadsEveryReusedPackByDefault() {
+        PartitionIndex index = createIndex().build();
+
+        ReusedPacks.checkPacks(this, createTask(BackupManifest.newBuilder()), index, index.getGroupsList());
+
+        assertThat(checkedPackIds.elementSet().size()).isEqualTo(PACK_COUNT);
+    }
+
+    @Test
+    void eachSampledBackupReadsItsShareAndEveryPackIsReadWithinTheInterval() {
+        PartitionTask work = createTask(BackupManifest.newBuilder().setSamplesPacks(true));
+        PartitionIndex.Builder index = createIndex();
 
         for (int backupCount = 1; backupCount <= ReusedPacks.CHECK_INTERVAL; backupCount++) {
             ReusedPacks packs = ReusedPacks.checkPacks(this, work, index.build(), index.getGroupsList());
@@ -40,6 +42,19 @@ class ReusedPacksTest implements TaskRunner {
         }
 
         assertThat(checkedPackIds.elementSet()).hasSize(PACK_COUNT);
+    }
+
+    private static PartitionTask createTask(BackupManifest.Builder manifest) {
+        return PartitionTask.newBuilder().setEndShard(1).setManifest(manifest.setShardCount(1)).build();
+    }
+
+    private static PartitionIndex.Builder createIndex() {
+        PartitionIndex.Builder index = PartitionIndex.newBuilder();
+        for (long packId = 0; packId < PACK_COUNT; packId++) {
+            index.addGroups(GroupEntry.newBuilder().addPackIds(packId))
+                    .addPacks(PackRecord.newBuilder().setPackId(packId).setSizeBytes(4 << 20));
+        }
+        return index;
     }
 
     @Override

@@ -121,6 +121,9 @@ public final class BackupCommand {
         @Option(names = "--full", description = "With --repository: copy unchanged groups too.")
         boolean isFull;
 
+        @Option(names = "--sample-packs", description = "With --repository: read only a 32nd of the reused packs. Up to 31 backups can then inherit a damaged one.")
+        boolean samplesPacks;
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
             options.checkOptions();
@@ -139,7 +142,8 @@ public final class BackupCommand {
                     file.finishFile();
                     return verifyBackup(repository.openBackup(null), options, terminal);
                 }
-                Summary summary = new Summary(creator.copyCluster(isFull), true);
+                BackupCreator.Mode incrementalMode = samplesPacks ? BackupCreator.Mode.SAMPLED : BackupCreator.Mode.INCREMENTAL;
+Summary summary = new Summary(creator.copyCluster(isFull ? BackupCreator.Mode.FULL : incrementalMode), true);
                 return CommandResult.createSuccess(summary, summary.formatText());
             }
         }

@@ -637,7 +637,7 @@ class BackupRepositoryTest {
                 }
             };
             new BackupCreator(createControl(admin), target, createLocalRunner(target), progressPrinter)
-                    .copyCluster(isFull);
+                    .copyCluster(isFull ? BackupCreator.Mode.FULL : BackupCreator.Mode.INCREMENTAL);
         }
     }
 

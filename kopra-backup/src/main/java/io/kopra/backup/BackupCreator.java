@@ -23,6 +23,7 @@ import io.kopra.backup.repository.Partition;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.storage.RetryPolicy;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.io.UncheckedIOException;
@@ -51,9 +52,6 @@ public final class BackupCreator {
          */
         SAMPLED
     }
-
-    private static final int MAX_START_ATTEMPTS = 3;
-    private static final Duration START_RETRY_DELAY = Duration.ofMillis(500);
 
     private final ClusterControl control;
     private final Repository repository;
@@ -270,19 +268,11 @@ public final class BackupCreator {
 
     /** Each attempt has a new, greater id, which it sets in {@code manifest}. See {@link Repository#startBackup}. */
     private void storeStartedManifest(BackupManifest.Builder manifest) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                repository.startBackup(manifest.build());
-                return;
-            } catch (UncheckedIOException exception) {
-                if (attemptCount == MAX_START_ATTEMPTS) {
-                    throw exception;
-                }
-                ConcurrentTasks.sleepFor(START_RETRY_DELAY);
-                long createdMillis = manifest.getCreatedMillis() + 1;
-                manifest.setCreatedMillis(createdMillis).setBackupId(BackupIds.generateId(createdMillis));
-            }
-        }
+        RetryPolicy.DEFAULT.callWithRetries(() -> {
+            long createdMillis = manifest.getCreatedMillis() + 1;
+            repository.startBackup(manifest.setCreatedMillis(createdMillis).setBackupId(BackupIds.generateId(createdMillis)).build());
+            return true;
+        });
     }
 
     /** Returns the partition's totals and index id. */
@@ -364,12 +354,11 @@ public final class BackupCreator {
         }
     }
 
-    /** Ids ascend even if the clock has stepped back. */
+    /** {@link #storeStartedManifest} derives the id from {@code created_millis}, which never decreases with the clock. */
     private static BackupManifest.Builder createManifest(ShardMap shardMap, Repository.Catalog catalog) {
-        long createdMillis = Math.max(System.currentTimeMillis(), BackupIds.findLatestMillis(catalog.ids()) + 1);
+        long createdMillis = Math.max(System.currentTimeMillis(), BackupIds.findLatestMillis(catalog.ids()));
         return BackupManifest.newBuilder()
                 .setFormatVersion(Repository.FORMAT_VERSION)
-                .setBackupId(BackupIds.generateId(createdMillis))
                 .setClusterId(shardMap.getClusterId())
                 .setCreatedMillis(createdMillis)
                 .setShardCount(shardMap.getShardsCount())

@@ -1,5 +1,7 @@
 package io.kopra.backup;
 
+import io.kopra.api.proto.RepositoryLocation;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -45,6 +47,9 @@ public final class NodeTaskRunner implements TaskRunner {
 
     private static final Duration FAILED_NODE_DELAY = Duration.ofSeconds(30);
 
+    /** While a task runs, its node is probed, or sent renewed credentials, at this interval. */
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
+
     /** The load and the failures of nodes, which the runners of one process may share. */
     public static final class NodeUsages {
         private final Map<Integer, NodeUsage> usagesByMemberId = new ConcurrentHashMap<>();
@@ -58,15 +63,17 @@ public final class NodeTaskRunner implements TaskRunner {
 
     private final ClusterControl control;
     private final BackupTask template;
+    private final Supplier<RepositoryLocation> locationSource;
     private final Consumer<String> progressPrinter;
     private final NodeUsages nodes;
 
-    /** {@code template} has the repository's location and the limits of each task. */
+    /** {@code template} has the limits of each task. {@code locationSource} gives the current credentials. */
     public NodeTaskRunner(
-            ClusterControl control, BackupTask template, NodeUsages nodes, Consumer<String> progressPrinter) {
+            ClusterControl control, BackupTask template, Supplier<RepositoryLocation> locationSource, NodeUsages nodes, Consumer<String> progressPrinter) {
         this.nodes = nodes;
         this.control = control;
         this.template = template;
+        this.locationSource = locationSource;
         this.progressPrinter = progressPrinter;
     }
 
@@ -171,20 +178,29 @@ public final class NodeTaskRunner implements TaskRunner {
     /** Leaving this method cancels the call, and so stops the task. */
     private BackupTaskResult callNode(String address, BackupTask task) {
         AdminClient admin = control.getAdmin();
+        RepositoryLocation firstLocation = locationSource.get();
         try (Context.CancellableContext context = Context.current().withCancellation()) {
             Context previous = context.attach();
             CompletableFuture<BackupTaskResult> call;
             try {
-                call = admin.callMethod(address, AdminGrpc.getRunBackupTaskMethod(), task, TASK_TIMEOUT);
+                call = admin.callMethod(address, AdminGrpc.getRunBackupTaskMethod(), task.toBuilder().setLocation(firstLocation).build(), TASK_TIMEOUT);
             } finally {
                 context.detach(previous);
             }
             return ConcurrentTasks.callBlocking(() -> {
+                RepositoryLocation sentLocation = firstLocation;
                 while (true) {
                     try {
-                        return call.get(control.getTimeout().toNanos(), TimeUnit.NANOSECONDS);
+                        return call.get(PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
                     } catch (TimeoutException _) {
-                        admin.getStatus(address, control.getTimeout()).get();
+RepositoryLocation location = locationSource.get();
+if (location.equals(sentLocation)) {
+    admin.getStatus(address, control.getTimeout()).get();
+} else {
+    BackupTask renewal = BackupTask.newBuilder().setLocation(location).build();
+    admin.callMethod(address, AdminGrpc.getRunBackupTaskMethod(), renewal, control.getTimeout()).get();
+    sentLocation = location;
+}
                     }
                 }
             });

@@ -36,14 +36,14 @@ public final class CutLease implements AutoCloseable {
         this.runId = runId;
         renewer = Thread.ofVirtual().unstarted(() -> {
             while (!Uninterruptibles.awaitUninterruptibly(stopSignal, timeout.dividedBy(RENEWALS_PER_TIMEOUT))) {
-                runIgnoringFailure(this::renewLease);
+                runIgnoringFailure(() -> repository.store().putObjectOnce(formatName(runId), generateContent()));
             }
         });
     }
 
     public static CutLease acquireLease(Repository repository, long runId, Duration timeout) {
         CutLease lease = new CutLease(repository, runId, timeout);
-        lease.renewLease();
+        repository.store().putObject(formatName(runId), generateContent());
         lease.renewer.start();
         return lease;
     }
@@ -97,20 +97,16 @@ public final class CutLease implements AutoCloseable {
         boolean wasInterrupted = Thread.interrupted();
         stopRenewing();
         if (!isDeleted) {
-            runIgnoringFailure(() -> repository.store().putObject(formatName(runId), RELEASED));
+            runIgnoringFailure(() -> repository.store().putObjectOnce(formatName(runId), RELEASED));
         }
         if (wasInterrupted) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void renewLease() {
-        repository
-                .store()
-                .putObject(
-                        formatName(runId),
-                        ByteString.copyFromUtf8(UUID.randomUUID().toString()));
-    }
+    private static ByteString generateContent() {
+ return ByteString.copyFromUtf8(UUID.randomUUID().toString());
+ }
 
     private void stopRenewing() {
         stopSignal.countDown();

@@ -1,5 +1,6 @@
 package io.kopra.backup.storage;
 
+import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.RepositoryLocation;
 import java.nio.file.Path;
@@ -18,9 +19,19 @@ public interface ObjectStore extends AutoCloseable {
     record Remnant(String name, Runnable deleter) {}
 
     static ObjectStore openStore(RepositoryLocation location) {
+        return openStore(() -> location, /* wasReachable= */ false);
+    }
+
+    /**
+     * Opens a store whose requests each take their credentials from {@code locationSource}.
+     *
+     * @param wasReachable if false, the endpoint may be wrong, so connection errors are final until a request has succeeded
+     */
+    static ObjectStore openStore(Supplier<RepositoryLocation> locationSource, boolean wasReachable) {
+        RepositoryLocation location = locationSource.get();
         return switch (location.getKindCase()) {
             case DIRECTORY -> new DirectoryStore(Path.of(location.getDirectory()), DirectoryStore.OPERATION_TIMEOUT);
-            case S3 -> new S3Store(location.getS3(), S3Store.UPLOAD_TIMEOUT);
+            case S3 -> new S3Store(() -> locationSource.get().getS3(), S3Store.UPLOAD_TIMEOUT, RetryPolicy.DEFAULT, wasReachable);
             case KIND_NOT_SET -> throw new IllegalArgumentException("The repository location has no kind");
         };
     }

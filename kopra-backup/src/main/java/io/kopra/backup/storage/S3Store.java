@@ -1,5 +1,10 @@
 package io.kopra.backup.storage;
 
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.utils.Md5Utils;
+import java.util.Iterator;
+import java.util.Set;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -46,7 +51,8 @@ final class S3Store implements ObjectStore {
     /** An attempt fails if it has sent nothing for this long. The HTTP client's own timeout applies only to reads of the socket. */
     static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
 
-    private static final int MAX_UPLOAD_ATTEMPTS = 3;
+    private static final int MAX_CONCURRENT_LISTINGS = 32;
+    private static final Set<Integer> TRANSIENT_STATUS_CODES = Set.of(408, 429, 500, 502, 503, 504);
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
     /** An interrupt ends a blocked socket operation only on a virtual thread. */
@@ -54,23 +60,27 @@ final class S3Store implements ObjectStore {
 
     private final AtomicLong totalProgressCount = new AtomicLong();
     private final Duration uploadTimeout;
+    private final RetryPolicy retryPolicy;
+    private final boolean renewsCredentials;
     private final S3Client client;
     private final String bucket;
     private final String prefix;
     private volatile boolean isVersioned;
+    private volatile boolean wasReachable;
 
-    S3Store(S3Location location, Duration uploadTimeout) {
+    /** See {@link ObjectStore#openStore(Supplier, boolean)}. */
+    S3Store(Supplier<S3Location> locationSource, Duration uploadTimeout, RetryPolicy retryPolicy, boolean wasReachable) {
         this.uploadTimeout = uploadTimeout;
+        this.retryPolicy = retryPolicy;
+        this.wasReachable = wasReachable;
+        S3Location location = locationSource.get();
+        renewsCredentials = location.getSessionId() != 0;
         bucket = location.getBucket();
         prefix = location.getPrefix();
-        AwsCredentials credentials = location.getSessionToken().isEmpty()
-                ? AwsBasicCredentials.create(location.getAccessKeyId(), location.getSecretAccessKey())
-                : AwsSessionCredentials.create(
-                        location.getAccessKeyId(), location.getSecretAccessKey(), location.getSessionToken());
         client = S3Client.builder()
                 .endpointOverride(URI.create(location.getEndpoint()))
                 .region(Region.of(location.getRegion()))
-                .credentialsProvider(StaticCredentialsProvider.create(credentials))
+                .credentialsProvider(() -> convertCredentials(locationSource.get()))
                 .defaultsMode(DefaultsMode.STANDARD)
                 .forcePathStyle(true)
                 // The SDK refuses a custom endpoint if the host's configuration enables either.
@@ -83,18 +93,19 @@ final class S3Store implements ObjectStore {
                 .build();
     }
 
+    private static AwsCredentials convertCredentials(S3Location location) {
+        return location.getSessionToken().isEmpty()
+                ? AwsBasicCredentials.create(location.getAccessKeyId(), location.getSecretAccessKey())
+                : AwsSessionCredentials.create(
+                        location.getAccessKeyId(), location.getSecretAccessKey(), location.getSessionToken());
+    }
+
     @Override
     public void putObject(String name, ByteString content) {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                uploadObject(name, content, _ -> {});
-                return;
-            } catch (ConcurrentTasks.ProgressTimeoutException exception) {
-                if (attemptCount == MAX_UPLOAD_ATTEMPTS) {
-                    throw exception;
-                }
-            }
-        }
+        retryPolicy.callWithRetries(() -> {
+            uploadObject(name, content, _ -> {});
+            return true;
+        });
     }
 
     @Override
@@ -117,19 +128,17 @@ final class S3Store implements ObjectStore {
                 }),
                 content.size(),
                 "application/octet-stream");
-        try {
-            ConcurrentTasks.callWithProgressTimeout(
+        // A bucket with Object Lock refuses an upload without a digest.
+        String digest = Md5Utils.md5AsBase64(content.toByteArray());
+        callOnce(name, () -> ConcurrentTasks.callWithProgressTimeout(
                     requestThreads,
                     () -> client.putObject(
                             request ->
-                                    request.bucket(bucket).key(prefix + name).overrideConfiguration(configureRequest),
+                                    request.bucket(bucket).key(prefix + name).contentMD5(digest).overrideConfiguration(configureRequest),
                             body),
                     progressCount::get,
                     uploadTimeout,
-                    "The upload of " + this + name);
-        } catch (SdkException exception) {
-            throw convertException(name, exception);
-        }
+                    "The upload"));
     }
 
     @Override
@@ -167,14 +176,35 @@ final class S3Store implements ObjectStore {
 
     @Override
     public void visitObjects(String directoryName, ObjLongConsumer<String> visitor) {
-        callServer(directoryName, () -> {
-            for (S3Object object : client.listObjectsV2Paginator(
-                            request -> request.bucket(bucket).prefix(prefix + directoryName + "/"))
-                    .contents()) {
-                findSize(object).ifPresent(size -> visitor.accept(object.key().substring(prefix.length()), size));
+        ListObjectsV2Request request = ListObjectsV2Request.builder().bucket(bucket).prefix(prefix + directoryName + "/").build();
+        Object visitorLock = new Object();
+        Consumer<S3Object> visitObject = object -> findSize(object).ifPresent(sizeBytes -> {
+            synchronized (visitorLock) {
+                visitor.accept(object.key().substring(prefix.length()), sizeBytes);
             }
-            return true;
         });
+        ListObjectsV2Response firstPage = callServer(directoryName, () -> client.listObjectsV2(request));
+        if (firstPage.nextContinuationToken() == null) {
+            firstPage.contents().forEach(visitObject);
+            return;
+        }
+        // Each page needs the token of the previous one, so only subdirectories can be listed concurrently.
+        ConcurrentTasks.runForEach(
+                visitPages(request.toBuilder().delimiter("/").build(), visitObject),
+                MAX_CONCURRENT_LISTINGS,
+                subdirectory -> visitPages(request.toBuilder().prefix(subdirectory).build(), visitObject));
+    }
+
+    /** Returns the common prefixes. A retry repeats only one page. */
+    private List<String> visitPages(ListObjectsV2Request request, Consumer<S3Object> visitor) {
+        List<String> commonPrefixes = new ArrayList<>();
+        Iterator<ListObjectsV2Response> pages = client.listObjectsV2Paginator(request).iterator();
+        while (pages.hasNext()) {
+            ListObjectsV2Response page = callServer(request.prefix().substring(prefix.length()), pages::next);
+            page.contents().forEach(visitor);
+            page.commonPrefixes().forEach(commonPrefix -> commonPrefixes.add(commonPrefix.prefix()));
+        }
+        return commonPrefixes;
     }
 
     /** The size is optional in a listing. Returns nothing if the object has been deleted since. */
@@ -182,13 +212,13 @@ final class S3Store implements ObjectStore {
         if (object.size() != null) {
             return OptionalLong.of(object.size());
         }
-        try {
+        return callServer(object.key().substring(prefix.length()), () -> { try {
             return OptionalLong.of(
                     client.headObject(request -> request.bucket(bucket).key(object.key()))
                             .contentLength());
         } catch (NoSuchKeyException _) {
             return OptionalLong.empty();
-        }
+        }});
     }
 
     @Override
@@ -249,14 +279,28 @@ final class S3Store implements ObjectStore {
     }
 
     private <T> T callServer(String name, Supplier<T> call) {
+        return retryPolicy.callWithRetries(() -> callOnce(name, () -> ConcurrentTasks.callOnExecutor(requestThreads, call::get)));
+    }
+
+    /** Converts the failures of {@code call}, which includes the SDK's own three attempts. */
+    private <T> T callOnce(String name, Supplier<T> call) {
         try {
-            return ConcurrentTasks.callOnExecutor(requestThreads, call::get);
-        } catch (SdkException exception) {
-            throw convertException(name, exception);
+            T result = call.get();
+            wasReachable = true;
+            return result;
+        } catch (SdkException | ConcurrentTasks.ProgressTimeoutException exception) {
+            IOException cause = new IOException(this + name + ": " + exception.getMessage(), exception);
+            throw isTransient(exception) ? new RetryPolicy.TransientException(cause) : new UncheckedIOException(cause);
         }
     }
 
-    private UncheckedIOException convertException(String name, SdkException exception) {
-        return new UncheckedIOException(new IOException(this + name + ": " + exception.getMessage(), exception));
+    private boolean isTransient(RuntimeException failure) {
+        if (!(failure instanceof S3Exception refusal)) {
+            return wasReachable;
+        }
+        String code = refusal.awsErrorDetails().errorCode();
+        return TRANSIENT_STATUS_CODES.contains(refusal.statusCode())
+                || "RequestTimeout".equals(code)
+                || (renewsCredentials && "ExpiredToken".equals(code));
     }
 }

@@ -52,6 +52,7 @@ final class MockS3Server implements AutoCloseable {
             exchange.getResponseBody().write(reply.body().getBytes(ISO_8859_1));
             exchange.close();
         });
+        server.setExecutor(Thread::startVirtualThread);
         server.start();
     }
 

@@ -95,7 +95,7 @@ class ObjectStoreTest {
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void stalledUploadTimesOut() throws IOException {
         try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-                ObjectStore store = new S3Store(createLocation(server.getLocalPort()), Duration.ofMillis(300))) {
+                ObjectStore store = openBucket(server.getLocalPort(), Duration.ofMillis(300))) {
             assertThatThrownBy(() -> store.putObject("a/1", ByteString.copyFrom(new byte[32 << 20])))
                     .isInstanceOf(UncheckedIOException.class)
                     .hasMessageContaining("timeout");
@@ -119,7 +119,7 @@ class ObjectStoreTest {
                 });
         server.start();
         ByteString content = ByteString.copyFrom(Collections.nCopies(128, ByteString.copyFrom(new byte[1 << 20])));
-        try (ObjectStore store = new S3Store(createLocation(server.getAddress().getPort()), timeout)) {
+        try (ObjectStore store = openBucket(server.getAddress().getPort(), timeout)) {
             store.putObject("a/1", content);
 
             assertThat(requestCount).hasValue(1);
@@ -140,7 +140,7 @@ class ObjectStoreTest {
                     exchange.close();
                 });
         server.start();
-        try (ObjectStore store = new S3Store(createLocation(server.getAddress().getPort()), S3Store.UPLOAD_TIMEOUT)) {
+        try (ObjectStore store = openBucket(server.getAddress().getPort(), S3Store.UPLOAD_TIMEOUT)) {
             assertThatThrownBy(() -> store.putObjectOnce("a/1", CONTENT)).hasMessageContaining("500");
             assertThat(requestCount).hasValue(1);
 
@@ -187,7 +187,7 @@ class ObjectStoreTest {
                 });
         server.start();
         System.setProperty(propertyName, "true");
-        try (ObjectStore store = new S3Store(createLocation(server.getAddress().getPort()), S3Store.UPLOAD_TIMEOUT)) {
+        try (ObjectStore store = openBucket(server.getAddress().getPort(), S3Store.UPLOAD_TIMEOUT)) {
             assertThat(store.readObject("a/1")).isEqualTo(CONTENT.toByteArray());
         } finally {
             System.clearProperty(propertyName);
@@ -195,14 +195,8 @@ class ObjectStoreTest {
         }
     }
 
-    private static S3Location createLocation(int port) {
-        return S3Location.newBuilder()
-                .setEndpoint("http://127.0.0.1:" + port)
-                .setRegion("us-east-1")
-                .setBucket("bucket")
-                .setAccessKeyId("test")
-                .setSecretAccessKey("test")
-                .build();
+    private static ObjectStore openBucket(int port, Duration uploadTimeout) {
+        return new S3Store(() -> MockS3Server.createLocation(port), uploadTimeout, new RetryPolicy(Duration.ofSeconds(1)), /* wasReachable= */ false);
     }
 
     /** The property is {@code ENDPOINT,BUCKET,ACCESS_KEY,SECRET_KEY} of a test server. */

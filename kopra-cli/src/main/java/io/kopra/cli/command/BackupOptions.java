@@ -81,9 +81,7 @@ final class BackupOptions {
         if (file != null) {
             return createLocalRunner(opened, () -> client);
         }
-        BackupTask.Builder template =
-                createTemplate(defaultNodeMegabytesPerSecond).setLocation(repository.parseLocation());
-        return new NodeTaskRunner(control, template.build(), new NodeTaskRunner.NodeUsages(), terminal::printProgress);
+return new NodeTaskRunner(control, createTemplate(defaultNodeMegabytesPerSecond).build(), repository.getLocationSource(), new NodeTaskRunner.NodeUsages(), terminal::printProgress);
     }
 
     private BackupTask.Builder createTemplate(int defaultMegabytesPerSecond) {

@@ -1,5 +1,9 @@
 package io.kopra.cli.command;
 
+import io.kopra.backup.storage.CredentialProcess;
+import java.time.InstantSource;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.api.proto.RepositoryLocation;
@@ -39,16 +43,33 @@ final class RepositoryOptions {
             description = "Default: $AWS_REGION, or us-east-1.")
     String region = "";
 
+    @Option(
+            names = "--s3-credential-process",
+            paramLabel = "COMMAND",
+            description = "A shell command that prints credentials as AWS's credential_process does. It runs again before they expire. Default: the fixed credentials of the environment.")
+    @Nullable
+    String credentialCommand;
+
+    private @Nullable Supplier<RepositoryLocation> locationSource;
+
     Repository openRepository() {
-        return new Repository(ObjectStore.openStore(parseLocation()));
+        return new Repository(ObjectStore.openStore(getLocationSource(), /* wasReachable= */ false));
     }
 
-    RepositoryLocation parseLocation() {
+    /** The result gives the location with current credentials. */
+    Supplier<RepositoryLocation> getLocationSource() {
+        if (locationSource == null) {
+            locationSource = createLocationSource();
+        }
+        return locationSource;
+    }
+
+    private Supplier<RepositoryLocation> createLocationSource() {
         checkArgument(location != null && !location.isEmpty(), "Pass --repository LOCATION");
         if (!location.contains("://")) {
-            return RepositoryLocation.newBuilder()
+            return Suppliers.ofInstance(RepositoryLocation.newBuilder()
                     .setDirectory(Path.of(location).toAbsolutePath().normalize().toString())
-                    .build();
+                    .build());
         }
         Matcher parts = S3_LOCATION.matcher(location);
         checkArgument(parts.matches(), "--repository must be a directory or s3://BUCKET/PREFIX, but is '%s'", location);
@@ -57,16 +78,19 @@ final class RepositoryOptions {
                         && endpoint.getHost() != null
                         && String.valueOf(endpoint.getScheme()).matches("https?"),
                 "An S3 repository needs an HTTP or HTTPS URL as --s3-endpoint");
-        return RepositoryLocation.newBuilder()
-                .setS3(S3Location.newBuilder()
+        S3Location.Builder bucket = S3Location.newBuilder()
                         .setEndpoint(endpoint.toString())
                         .setRegion(region)
                         .setBucket(parts.group(1))
-                        .setPrefix(parts.group(2).isEmpty() ? "" : parts.group(2) + "/")
-                        .setAccessKeyId(requireVariable("AWS_ACCESS_KEY_ID"))
+                        .setPrefix(parts.group(2).isEmpty() ? "" : parts.group(2) + "/");
+        if (credentialCommand != null) {
+            CredentialProcess process = new CredentialProcess(bucket.build(), credentialCommand, InstantSource.system());
+            return () -> RepositoryLocation.newBuilder().setS3(process.resolveLocation()).build();
+        }
+        bucket.setAccessKeyId(requireVariable("AWS_ACCESS_KEY_ID"))
                         .setSecretAccessKey(requireVariable("AWS_SECRET_ACCESS_KEY"))
-                        .setSessionToken(System.getenv().getOrDefault("AWS_SESSION_TOKEN", "")))
-                .build();
+                        .setSessionToken(System.getenv().getOrDefault("AWS_SESSION_TOKEN", ""));
+        return Suppliers.ofInstance(RepositoryLocation.newBuilder().setS3(bucket).build());
     }
 
     private static String requireVariable(String name) {

@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import io.kopra.backup.task.RepositorySession;
 import com.google.common.base.Suppliers;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -51,8 +52,7 @@ public final class BackupTasks {
 
     private final SharedResources<ClientConfig, KopraClient> clients =
             new SharedResources<>(KopraClient::new, KopraClient::close, IDLE_EXECUTOR);
-    private final SharedResources<RepositoryLocation, Repository> repositories = new SharedResources<>(
-            location -> new Repository(ObjectStore.openStore(location)), Repository::close, IDLE_EXECUTOR);
+    private final SharedResources<RepositoryLocation, RepositorySession> sessions = new SharedResources<>(RepositorySession::new, RepositorySession::close, IDLE_EXECUTOR);
     private final SharedResources<String, Dispatcher> dispatchersByBackupId = new SharedResources<>(
             _ -> openDispatcher(), dispatcher -> dispatcher.admin().close(), IDLE_EXECUTOR);
     private final NetworkConfig network;
@@ -92,14 +92,19 @@ public final class BackupTasks {
     }
 
     private BackupTaskResult executeTask(BackupTask task) {
-        return repositories.callWithResource(task.getLocation(), repository -> {
+        return sessions.callWithResource(RepositorySession.createSessionKey(task.getLocation()), session -> {
+session.updateCredentials(task.getLocation());
+if (task.getKindCase() == BackupTask.KindCase.KIND_NOT_SET) {
+    return BackupTaskResult.getDefaultInstance();
+}
+Repository repository = session.getRepository();
             if (!task.hasRelease() && !task.hasReleasePartition()) {
                 // Fails if this node's directory is not the one that the command sees.
                 repository.checkBackupExists(task.getBackupId());
             }
             if (PartitionExecutor.isPartitionTask(task)) {
                 return dispatchersByBackupId.callWithResource(
-                        task.getBackupId(), dispatcher -> executePartitionTask(task, repository, dispatcher));
+                        task.getBackupId(), dispatcher -> executePartitionTask(task, session, dispatcher));
             }
             return clients.callWithResource(
                     createClientConfig(), client -> executor.get().executeTask(task, () -> repository, () -> client));
@@ -110,13 +115,13 @@ public final class BackupTasks {
         return new Dispatcher(new AdminClient(createClientConfig()), new NodeTaskRunner.NodeUsages());
     }
 
-    private BackupTaskResult executePartitionTask(BackupTask task, Repository repository, Dispatcher dispatcher) {
+    private BackupTaskResult executePartitionTask(BackupTask task, RepositorySession session, Dispatcher dispatcher) {
         ClusterControl control = new ClusterControl(
                 dispatcher.admin(), shardMapReader.get(), Duration.ofMillis(task.getRequestTimeoutMillis()));
         Queue<String> notices = new ConcurrentLinkedQueue<>();
         TaskRunner runner =
-                new NodeTaskRunner(control, task.toBuilder().clearKind().build(), dispatcher.nodes(), notices::add);
-        BackupTaskResult result = new PartitionExecutor(control, runner).executeTask(task, () -> repository);
+                new NodeTaskRunner(control, task.toBuilder().clearKind().build(), session::getLocation, dispatcher.nodes(), notices::add);
+        BackupTaskResult result = new PartitionExecutor(control, runner).executeTask(task, session::getRepository);
         return result.toBuilder().addAllNotices(notices).build();
     }
 

@@ -1,0 +1,167 @@
+package io.kopra.backup.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.RepositoryLocation;
+import io.kopra.api.proto.S3Location;
+import io.kopra.backup.storage.MockS3Server.Reply;
+import io.kopra.backup.task.RepositorySession;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The timeout is below that of {@link RetryPolicy#DEFAULT}. */
+@Timeout(100)
+class S3StoreTest {
+    private static final ByteString CONTENT = ByteString.copyFromUtf8("0123456789");
+
+    @AutoClose
+    private final MockS3Server server;
+
+    @AutoClose
+    private final ObjectStore store;
+
+    S3StoreTest() throws IOException {
+        server = new MockS3Server();
+        store = ObjectStore.openStore(RepositoryLocation.newBuilder().setS3(server.getLocation()).build());
+    }
+
+    /** The SDK makes three attempts. Status 0 closes the connection. */
+    @ParameterizedTest
+    @CsvSource({"503,SlowDown", "500,InternalError", "0,"})
+    void eachOperationOutlastsTheAttemptsOfTheSdk(int status, String code) {
+        assertThat(store.listNames("a")).isEmpty();
+        AtomicInteger requestCount = new AtomicInteger();
+        server.interceptor = _ -> {
+            if (requestCount.incrementAndGet() % 4 == 0) {
+                return null;
+            }
+            if (status == 0) {
+                throw new IllegalStateException("injected");
+            }
+            return Reply.createError(status, code);
+        };
+
+        store.putObject("a/1", CONTENT);
+        assertThat(store.readObject("a/1")).isEqualTo(CONTENT.toByteArray());
+        assertThat(store.listNames("a")).containsExactly("a/1");
+        store.deleteObject("a/1");
+
+        assertThat(server.listStoredKeys()).isEmpty();
+    }
+
+    @Test
+    void endpointThatWasNeverReachableFailsWithoutTheRetryPolicy() {
+        server.close();
+        assertThatThrownBy(() -> store.readObject("a/1")).hasMessageContaining("Connection refused");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"403,AccessDenied", "400,ExpiredToken", "507,InsufficientStorage"})
+    void permanentErrorIsNotRetried(int status, String code) {
+        store.putObject("a/1", CONTENT);
+        AtomicInteger requestCount = new AtomicInteger();
+        server.interceptor = _ -> requestCount.incrementAndGet() == 1 ? Reply.createError(status, code) : null;
+
+        assertThatThrownBy(() -> store.putObject("a/1", CONTENT)).hasMessageContaining(code);
+    }
+
+    @Test
+    void uploadHasTheDigestThatObjectLockRequires() {
+        server.interceptor = exchange -> "eB5eJF1ptWaXm4bijSPyxw==".equals(exchange.getRequestHeaders().getFirst("Content-MD5"))
+                ? null
+                : Reply.createError(400, "InvalidRequest");
+
+        store.putObject("a/1", CONTENT.substring(0, 5).concat(CONTENT.substring(5)));
+        store.putObjectOnce("a/2", CONTENT);
+
+        assertThat(server.listStoredKeys()).hasSize(2);
+    }
+
+    @Test
+    void subdirectoriesOfALargeDirectoryAreListedConcurrently() {
+        List<String> expectedNames = IntStream.range(0, 3 * (MockS3Server.PAGE_SIZE + 1))
+                .mapToObj(index -> List.of("a/", "a/b/", "a/c/").get(index % 3) + index)
+                .sorted()
+                .toList();
+        expectedNames.forEach(name -> store.putObject(name, CONTENT));
+        CountDownLatch bothRequests = new CountDownLatch(2);
+        server.interceptor = exchange -> {
+            if (exchange.getRequestURI().getQuery().matches(".*prefix=prefix/a/[bc]/.*")) {
+                bothRequests.countDown();
+                Uninterruptibles.awaitUninterruptibly(bothRequests);
+            }
+            return null;
+        };
+
+        assertThat(store.listNames("a")).isEqualTo(expectedNames);
+        assertThat(bothRequests.getCount()).isZero();
+    }
+
+    @Test
+    void requestWithExpiredCredentialsContinuesWithThoseOfALaterTask() {
+        RepositoryLocation expired = createSessionLocation("expired", 1_000);
+        RepositoryLocation renewed = createSessionLocation("renewed", 2_000);
+        assertThat(RepositorySession.createSessionKey(renewed)).isEqualTo(RepositorySession.createSessionKey(expired));
+        try (RepositorySession session = new RepositorySession(RepositorySession.createSessionKey(expired))) {
+            session.updateCredentials(expired);
+            server.interceptor = exchange -> {
+                session.updateCredentials(renewed);
+                session.updateCredentials(expired);
+                return "renewed".equals(exchange.getRequestHeaders().getFirst("X-Amz-Security-Token"))
+                        ? null
+                        : Reply.createError(400, "ExpiredToken");
+            };
+
+            session.getRepository().store().putObject("a/1", CONTENT);
+        }
+
+        assertThat(server.listStoredKeys()).hasSize(1);
+    }
+
+    @Test
+    void credentialProcessRunsBeforeTheExpirationAndMayFailUntilThen(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("credentials.json");
+        AtomicLong nowSeconds = new AtomicLong();
+        CredentialProcess process = new CredentialProcess(server.getLocation(), "cat " + file, () -> Instant.ofEpochSecond(nowSeconds.get()));
+        writeCredentials(file, "first", 3_600);
+        S3Location first = process.resolveLocation();
+        writeCredentials(file, "second", 7_200);
+        assertThat(process.resolveLocation()).isEqualTo(first);
+
+        nowSeconds.set(1_800);
+        assertThat(process.resolveLocation().getSessionToken()).isEqualTo("second");
+        Files.delete(file);
+        nowSeconds.set(7_000);
+        assertThat(process.resolveLocation().getSessionToken()).isEqualTo("second");
+        nowSeconds.set(7_200);
+        assertThatThrownBy(process::resolveLocation).hasMessageContainingAll("--s3-credential-process", file.toString());
+    }
+
+    private static void writeCredentials(Path file, String token, long expirationSeconds) throws IOException {
+        Files.writeString(file, """
+                {"Version": 1, "AccessKeyId": "id", "SecretAccessKey": "key", "SessionToken": "%s", "Expiration": "%s"}
+                """.formatted(token, Instant.ofEpochSecond(expirationSeconds)));
+    }
+
+    private RepositoryLocation createSessionLocation(String token, long expirationMillis) {
+        return RepositoryLocation.newBuilder()
+                .setS3(server.getLocation().toBuilder().setSessionId(1).setSessionToken(token).setExpirationMillis(expirationMillis))
+                .build();
+    }
+}

@@ -28,11 +28,11 @@ import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -69,10 +69,9 @@ public final class BackupCreator {
     /** Copies one group at a current position. That needs no admin certificate. */
     public BackupManifest copyGroup(String groupId) {
         TaskExecutor.validateGroupId(groupId);
-        BackupManifest.Builder manifest = createManifest(control.getShardMap(), repository.readCatalog())
-                .setShardCount(1)
-                .setShardsPerPartition(1);
-        storeStartedManifest(manifest);
+        BackupManifest.Builder manifest =
+                createManifest(control.getShardMap()).setShardCount(1).setShardsPerPartition(1);
+        storeStartedManifest(manifest, repository.readCatalog());
         PartitionIndex index = new PartitionExecutor(control, runner)
                 .copyGroups(
                         repository,
@@ -226,9 +225,10 @@ public final class BackupCreator {
     private BackupManifest startBackup(long runId, Mode mode) {
         ShardMap shardMap = control.fetchCurrentMap();
         Repository.Catalog catalog = repository.readCatalog();
-        BackupManifest.Builder manifest = createManifest(shardMap, catalog)
+        BackupManifest.Builder manifest = createManifest(shardMap)
                 .setShardsPerPartition(Integer.MAX_VALUE)
-                .setIsFull(mode == Mode.FULL).setSamplesPacks(mode == Mode.SAMPLED);
+                .setIsFull(mode == Mode.FULL)
+                .setSamplesPacks(mode == Mode.SAMPLED);
         Set<String> baseIds = repository.listBaseIds(catalog);
         Iterator<BackupManifest> bases = streamManifests(catalog)
                 .filter(base -> baseIds.contains(base.getBackupId()))
@@ -258,7 +258,7 @@ public final class BackupCreator {
             manifest.setShardsPerPartition(Math.min(
                     manifest.getShardsPerPartition(),
                     new PartitionLister(control).chooseShardsPerPartition(PartitionExecutor.LISTING)));
-            storeStartedManifest(manifest);
+            storeStartedManifest(manifest, catalog);
         } catch (RuntimeException exception) {
             endCut(runId);
             throw exception;
@@ -266,11 +266,16 @@ public final class BackupCreator {
         return manifest.build();
     }
 
-    /** Each attempt has a new, greater id, which it sets in {@code manifest}. See {@link Repository#startBackup}. */
-    private void storeStartedManifest(BackupManifest.Builder manifest) {
+    /**
+     * Each attempt has a new id, which it sets in {@code manifest}; see {@link Repository#startBackup}. Ids ascend from those
+     * of {@code catalog} even if the clock has stepped back.
+     */
+    private void storeStartedManifest(BackupManifest.Builder manifest, Repository.Catalog catalog) {
+        AtomicLong idMillis =
+                new AtomicLong(Math.max(manifest.getCreatedMillis(), BackupIds.findLatestMillis(catalog.ids()) + 1));
         RetryPolicy.DEFAULT.callWithRetries(() -> {
-            long createdMillis = manifest.getCreatedMillis() + 1;
-            repository.startBackup(manifest.setCreatedMillis(createdMillis).setBackupId(BackupIds.generateId(createdMillis)).build());
+            repository.startBackup(manifest.setBackupId(BackupIds.generateId(idMillis.getAndIncrement()))
+                    .build());
             return true;
         });
     }
@@ -354,13 +359,11 @@ public final class BackupCreator {
         }
     }
 
-    /** {@link #storeStartedManifest} derives the id from {@code created_millis}, which never decreases with the clock. */
-    private static BackupManifest.Builder createManifest(ShardMap shardMap, Repository.Catalog catalog) {
-        long createdMillis = Math.max(System.currentTimeMillis(), BackupIds.findLatestMillis(catalog.ids()));
+    private static BackupManifest.Builder createManifest(ShardMap shardMap) {
         return BackupManifest.newBuilder()
                 .setFormatVersion(Repository.FORMAT_VERSION)
                 .setClusterId(shardMap.getClusterId())
-                .setCreatedMillis(createdMillis)
+                .setCreatedMillis(System.currentTimeMillis())
                 .setShardCount(shardMap.getShardsCount())
                 .addAllSiteNames(
                         shardMap.getSitesList().stream().map(Site::getName).toList());

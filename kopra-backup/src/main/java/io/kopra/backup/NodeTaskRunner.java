@@ -1,7 +1,5 @@
 package io.kopra.backup;
 
-import io.kopra.api.proto.RepositoryLocation;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -12,6 +10,7 @@ import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.repository.Partition;
 import io.kopra.backup.storage.BackupException;
@@ -29,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,11 @@ public final class NodeTaskRunner implements TaskRunner {
 
     /** {@code template} has the limits of each task. {@code locationSource} gives the current credentials. */
     public NodeTaskRunner(
-            ClusterControl control, BackupTask template, Supplier<RepositoryLocation> locationSource, NodeUsages nodes, Consumer<String> progressPrinter) {
+            ClusterControl control,
+            BackupTask template,
+            Supplier<RepositoryLocation> locationSource,
+            NodeUsages nodes,
+            Consumer<String> progressPrinter) {
         this.nodes = nodes;
         this.control = control;
         this.template = template;
@@ -183,7 +187,11 @@ public final class NodeTaskRunner implements TaskRunner {
             Context previous = context.attach();
             CompletableFuture<BackupTaskResult> call;
             try {
-                call = admin.callMethod(address, AdminGrpc.getRunBackupTaskMethod(), task.toBuilder().setLocation(firstLocation).build(), TASK_TIMEOUT);
+                call = admin.callMethod(
+                        address,
+                        AdminGrpc.getRunBackupTaskMethod(),
+                        task.toBuilder().setLocation(firstLocation).build(),
+                        TASK_TIMEOUT);
             } finally {
                 context.detach(previous);
             }
@@ -193,14 +201,17 @@ public final class NodeTaskRunner implements TaskRunner {
                     try {
                         return call.get(PROBE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
                     } catch (TimeoutException _) {
-RepositoryLocation location = locationSource.get();
-if (location.equals(sentLocation)) {
-    admin.getStatus(address, control.getTimeout()).get();
-} else {
-    BackupTask renewal = BackupTask.newBuilder().setLocation(location).build();
-    admin.callMethod(address, AdminGrpc.getRunBackupTaskMethod(), renewal, control.getTimeout()).get();
-    sentLocation = location;
-}
+                        RepositoryLocation location = locationSource.get();
+                        if (location.equals(sentLocation)) {
+                            admin.getStatus(address, control.getTimeout()).get();
+                        } else {
+                            BackupTask renewal = BackupTask.newBuilder()
+                                    .setLocation(location)
+                                    .build();
+                            admin.callMethod(address, AdminGrpc.getRunBackupTaskMethod(), renewal, control.getTimeout())
+                                    .get();
+                            sentLocation = location;
+                        }
                     }
                 }
             });

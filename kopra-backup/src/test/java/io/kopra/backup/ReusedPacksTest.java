@@ -45,7 +45,10 @@ class ReusedPacksTest implements TaskRunner {
     }
 
     private static PartitionTask createTask(BackupManifest.Builder manifest) {
-        return PartitionTask.newBuilder().setEndShard(1).setManifest(manifest.setShardCount(1)).build();
+        return PartitionTask.newBuilder()
+                .setEndShard(1)
+                .setManifest(manifest.setShardCount(1))
+                .build();
     }
 
     private static PartitionIndex.Builder createIndex() {

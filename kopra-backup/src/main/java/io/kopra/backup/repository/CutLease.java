@@ -105,8 +105,8 @@ public final class CutLease implements AutoCloseable {
     }
 
     private static ByteString generateContent() {
- return ByteString.copyFromUtf8(UUID.randomUUID().toString());
- }
+        return ByteString.copyFromUtf8(UUID.randomUUID().toString());
+    }
 
     private void stopRenewing() {
         stopSignal.countDown();

@@ -24,7 +24,9 @@ public final class CredentialProcess {
 
     /** {@code location} has no credentials. */
     public CredentialProcess(S3Location location, String command, InstantSource clock) {
-        this.location = location.toBuilder().setSessionId(new SecureRandom().nextLong() | 1).build();
+        this.location = location.toBuilder()
+                .setSessionId(new SecureRandom().nextLong() | 1)
+                .build();
         this.command = command;
         this.clock = clock;
     }
@@ -38,22 +40,30 @@ public final class CredentialProcess {
             } catch (IllegalStateException exception) {
                 if (nowMillis >= location.getExpirationMillis()) {
                     throw new UncheckedIOException(new IOException(
-                            "--s3-credential-process failed: " + Throwables.getRootCause(exception).getMessage(), exception));
+                            "--s3-credential-process failed: "
+                                    + Throwables.getRootCause(exception).getMessage(),
+                            exception));
                 }
             }
-            refreshMillis = nowMillis + Math.max(MIN_REFRESH_INTERVAL.toMillis(), (location.getExpirationMillis() - nowMillis) / 2);
+            refreshMillis = nowMillis
+                    + Math.max(MIN_REFRESH_INTERVAL.toMillis(), (location.getExpirationMillis() - nowMillis) / 2);
         }
         return location;
     }
 
     private S3Location runCommand() {
-        try (ProcessCredentialsProvider provider = ProcessCredentialsProvider.builder().command(List.of("sh", "-c", command)).build()) {
+        try (ProcessCredentialsProvider provider = ProcessCredentialsProvider.builder()
+                .command(List.of("sh", "-c", command))
+                .build()) {
             AwsCredentials credentials = provider.resolveCredentials();
             return location.toBuilder()
                     .setAccessKeyId(credentials.accessKeyId())
                     .setSecretAccessKey(credentials.secretAccessKey())
                     .setSessionToken(credentials instanceof AwsSessionCredentials session ? session.sessionToken() : "")
-                    .setExpirationMillis(credentials.expirationTime().map(Instant::toEpochMilli).orElse(Long.MAX_VALUE))
+                    .setExpirationMillis(credentials
+                            .expirationTime()
+                            .map(Instant::toEpochMilli)
+                            .orElse(Long.MAX_VALUE))
                     .build();
         }
     }

@@ -1,12 +1,12 @@
 package io.kopra.backup.storage;
 
-import java.util.function.Supplier;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.RepositoryLocation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,9 @@ public interface ObjectStore extends AutoCloseable {
         RepositoryLocation location = locationSource.get();
         return switch (location.getKindCase()) {
             case DIRECTORY -> new DirectoryStore(Path.of(location.getDirectory()), DirectoryStore.OPERATION_TIMEOUT);
-            case S3 -> new S3Store(() -> locationSource.get().getS3(), S3Store.UPLOAD_TIMEOUT, RetryPolicy.DEFAULT, wasReachable);
+            case S3 ->
+                new S3Store(
+                        () -> locationSource.get().getS3(), S3Store.UPLOAD_TIMEOUT, RetryPolicy.DEFAULT, wasReachable);
             case KIND_NOT_SET -> throw new IllegalArgumentException("The repository location has no kind");
         };
     }
@@ -68,10 +70,7 @@ public interface ObjectStore extends AutoCloseable {
     /** Deletes the object durably. Does nothing if there is no such object. */
     void deleteObject(String name);
 
-    /**
-     * Returns the remnants under {@code directoryName}, including those of writes in progress. Call it after a {@link
-     * #deleteObject}, whose response shows whether a bucket is versioned.
-     */
+    /** Returns the remnants under {@code directoryName}, including those of writes in progress. */
     default List<Remnant> listRemnants(String directoryName) {
         return List.of();
     }

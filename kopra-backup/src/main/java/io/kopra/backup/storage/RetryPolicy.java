@@ -25,7 +25,9 @@ public record RetryPolicy(Duration timeout) {
 
     public <T> T callWithRetries(Supplier<T> operation) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        for (long backoffMillis = MIN_BACKOFF_MILLIS; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+        for (long backoffMillis = MIN_BACKOFF_MILLIS;
+                ;
+                backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
             try {
                 return operation.get();
             } catch (TransientException exception) {
@@ -33,7 +35,8 @@ public record RetryPolicy(Duration timeout) {
                     throw exception;
                 }
             }
-            ConcurrentTasks.sleepFor(Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis)));
+            ConcurrentTasks.sleepFor(
+                    Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis)));
         }
     }
 }

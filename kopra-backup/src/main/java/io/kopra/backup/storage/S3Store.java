@@ -1,10 +1,5 @@
 package io.kopra.backup.storage;
 
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.utils.Md5Utils;
-import java.util.Iterator;
-import java.util.Set;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -14,9 +9,11 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -42,9 +38,12 @@ import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A prefix of an S3-compatible bucket. The endpoint, region and credentials are explicit, and never discovered. */
 final class S3Store implements ObjectStore {
@@ -65,11 +64,14 @@ final class S3Store implements ObjectStore {
     private final S3Client client;
     private final String bucket;
     private final String prefix;
-    private volatile boolean isVersioned;
     private volatile boolean wasReachable;
 
     /** See {@link ObjectStore#openStore(Supplier, boolean)}. */
-    S3Store(Supplier<S3Location> locationSource, Duration uploadTimeout, RetryPolicy retryPolicy, boolean wasReachable) {
+    S3Store(
+            Supplier<S3Location> locationSource,
+            Duration uploadTimeout,
+            RetryPolicy retryPolicy,
+            boolean wasReachable) {
         this.uploadTimeout = uploadTimeout;
         this.retryPolicy = retryPolicy;
         this.wasReachable = wasReachable;
@@ -130,15 +132,19 @@ final class S3Store implements ObjectStore {
                 "application/octet-stream");
         // A bucket with Object Lock refuses an upload without a digest.
         String digest = Md5Utils.md5AsBase64(content.toByteArray());
-        callOnce(name, () -> ConcurrentTasks.callWithProgressTimeout(
-                    requestThreads,
-                    () -> client.putObject(
-                            request ->
-                                    request.bucket(bucket).key(prefix + name).contentMD5(digest).overrideConfiguration(configureRequest),
-                            body),
-                    progressCount::get,
-                    uploadTimeout,
-                    "The upload"));
+        callOnce(
+                name,
+                () -> ConcurrentTasks.callWithProgressTimeout(
+                        requestThreads,
+                        () -> client.putObject(
+                                request -> request.bucket(bucket)
+                                        .key(prefix + name)
+                                        .contentMD5(digest)
+                                        .overrideConfiguration(configureRequest),
+                                body),
+                        progressCount::get,
+                        uploadTimeout,
+                        "The upload"));
     }
 
     @Override
@@ -176,7 +182,10 @@ final class S3Store implements ObjectStore {
 
     @Override
     public void visitObjects(String directoryName, ObjLongConsumer<String> visitor) {
-        ListObjectsV2Request request = ListObjectsV2Request.builder().bucket(bucket).prefix(prefix + directoryName + "/").build();
+        ListObjectsV2Request request = ListObjectsV2Request.builder()
+                .bucket(bucket)
+                .prefix(prefix + directoryName + "/")
+                .build();
         Object visitorLock = new Object();
         Consumer<S3Object> visitObject = object -> findSize(object).ifPresent(sizeBytes -> {
             synchronized (visitorLock) {
@@ -192,13 +201,15 @@ final class S3Store implements ObjectStore {
         ConcurrentTasks.runForEach(
                 visitPages(request.toBuilder().delimiter("/").build(), visitObject),
                 MAX_CONCURRENT_LISTINGS,
-                subdirectory -> visitPages(request.toBuilder().prefix(subdirectory).build(), visitObject));
+                subdirectory ->
+                        visitPages(request.toBuilder().prefix(subdirectory).build(), visitObject));
     }
 
     /** Returns the common prefixes. A retry repeats only one page. */
     private List<String> visitPages(ListObjectsV2Request request, Consumer<S3Object> visitor) {
         List<String> commonPrefixes = new ArrayList<>();
-        Iterator<ListObjectsV2Response> pages = client.listObjectsV2Paginator(request).iterator();
+        Iterator<ListObjectsV2Response> pages =
+                client.listObjectsV2Paginator(request).iterator();
         while (pages.hasNext()) {
             ListObjectsV2Response page = callServer(request.prefix().substring(prefix.length()), pages::next);
             page.contents().forEach(visitor);
@@ -212,28 +223,33 @@ final class S3Store implements ObjectStore {
         if (object.size() != null) {
             return OptionalLong.of(object.size());
         }
-        return callServer(object.key().substring(prefix.length()), () -> { try {
-            return OptionalLong.of(
-                    client.headObject(request -> request.bucket(bucket).key(object.key()))
-                            .contentLength());
-        } catch (NoSuchKeyException _) {
-            return OptionalLong.empty();
-        }});
+        return callServer(object.key().substring(prefix.length()), () -> {
+            try {
+                return OptionalLong.of(
+                        client.headObject(request -> request.bucket(bucket).key(object.key()))
+                                .contentLength());
+            } catch (NoSuchKeyException _) {
+                return OptionalLong.empty();
+            }
+        });
     }
 
     @Override
     public void deleteObject(String name) {
-        DeleteObjectResponse response = callServer(
+        sendDelete(name);
+    }
+
+    private DeleteObjectResponse sendDelete(String name) {
+        return callServer(
                 name,
                 () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
-        if (Boolean.TRUE.equals(response.deleteMarker())) {
-            isVersioned = true;
-        }
     }
 
     @Override
     public List<Remnant> listRemnants(String directoryName) {
-        if (!isVersioned) {
+        // Only a versioned bucket creates a marker for an absent object. Unlike GetBucketVersioning, this needs no
+        // further permission.
+        if (!Boolean.TRUE.equals(sendDelete(directoryName + "/versioning-probe").deleteMarker())) {
             return List.of();
         }
         ListMultimap<String, String> versionIdsByKey = ArrayListMultimap.create();
@@ -279,7 +295,8 @@ final class S3Store implements ObjectStore {
     }
 
     private <T> T callServer(String name, Supplier<T> call) {
-        return retryPolicy.callWithRetries(() -> callOnce(name, () -> ConcurrentTasks.callOnExecutor(requestThreads, call::get)));
+        return retryPolicy.callWithRetries(
+                () -> callOnce(name, () -> ConcurrentTasks.callOnExecutor(requestThreads, call::get)));
     }
 
     /** Converts the failures of {@code call}, which includes the SDK's own three attempts. */

@@ -19,7 +19,11 @@ public final class RepositorySession implements AutoCloseable {
     public static RepositoryLocation createSessionKey(RepositoryLocation location) {
         RepositoryLocation.Builder key = location.toBuilder();
         if (location.getS3().getSessionId() != 0) {
-            key.getS3Builder().clearAccessKeyId().clearSecretAccessKey().clearSessionToken().clearExpirationMillis();
+            key.getS3Builder()
+                    .clearAccessKeyId()
+                    .clearSecretAccessKey()
+                    .clearSessionToken()
+                    .clearExpirationMillis();
         }
         return key.build();
     }

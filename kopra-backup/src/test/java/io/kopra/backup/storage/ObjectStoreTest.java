@@ -196,7 +196,11 @@ class ObjectStoreTest {
     }
 
     private static ObjectStore openBucket(int port, Duration uploadTimeout) {
-        return new S3Store(() -> MockS3Server.createLocation(port), uploadTimeout, new RetryPolicy(Duration.ofSeconds(1)), /* wasReachable= */ false);
+        return new S3Store(
+                () -> MockS3Server.createLocation(port),
+                uploadTimeout,
+                new RetryPolicy(Duration.ofSeconds(1)),
+                /* wasReachable= */ false);
     }
 
     /** The property is {@code ENDPOINT,BUCKET,ACCESS_KEY,SECRET_KEY} of a test server. */

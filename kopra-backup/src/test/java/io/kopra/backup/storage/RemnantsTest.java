@@ -104,8 +104,10 @@ class RemnantsTest {
     }
 
     private void denyRequests(String queryText) {
-        server.interceptor = exchange ->
-                exchange.getRequestURI().toString().contains(queryText) ? Reply.createError(403, "AccessDenied") : null;
+        server.interceptor =
+                exchange -> String.valueOf(exchange.getRequestURI().getQuery()).contains(queryText)
+                        ? Reply.createError(403, "AccessDenied")
+                        : null;
     }
 
     private void deleteDirectory(String directoryName) {

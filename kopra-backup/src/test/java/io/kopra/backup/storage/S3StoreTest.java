@@ -38,7 +38,8 @@ class S3StoreTest {
 
     S3StoreTest() throws IOException {
         server = new MockS3Server();
-        store = ObjectStore.openStore(RepositoryLocation.newBuilder().setS3(server.getLocation()).build());
+        store = ObjectStore.openStore(
+                RepositoryLocation.newBuilder().setS3(server.getLocation()).build());
     }
 
     /** The SDK makes three attempts. Status 0 closes the connection. */
@@ -83,9 +84,10 @@ class S3StoreTest {
 
     @Test
     void uploadHasTheDigestThatObjectLockRequires() {
-        server.interceptor = exchange -> "eB5eJF1ptWaXm4bijSPyxw==".equals(exchange.getRequestHeaders().getFirst("Content-MD5"))
-                ? null
-                : Reply.createError(400, "InvalidRequest");
+        server.interceptor = exchange ->
+                "eB5eJF1ptWaXm4bijSPyxw==".equals(exchange.getRequestHeaders().getFirst("Content-MD5"))
+                        ? null
+                        : Reply.createError(400, "InvalidRequest");
 
         store.putObject("a/1", CONTENT.substring(0, 5).concat(CONTENT.substring(5)));
         store.putObjectOnce("a/2", CONTENT);
@@ -138,7 +140,8 @@ class S3StoreTest {
     void credentialProcessRunsBeforeTheExpirationAndMayFailUntilThen(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("credentials.json");
         AtomicLong nowSeconds = new AtomicLong();
-        CredentialProcess process = new CredentialProcess(server.getLocation(), "cat " + file, () -> Instant.ofEpochSecond(nowSeconds.get()));
+        CredentialProcess process = new CredentialProcess(
+                server.getLocation(), "cat " + file, () -> Instant.ofEpochSecond(nowSeconds.get()));
         writeCredentials(file, "first", 3_600);
         S3Location first = process.resolveLocation();
         writeCredentials(file, "second", 7_200);
@@ -150,7 +153,8 @@ class S3StoreTest {
         nowSeconds.set(7_000);
         assertThat(process.resolveLocation().getSessionToken()).isEqualTo("second");
         nowSeconds.set(7_200);
-        assertThatThrownBy(process::resolveLocation).hasMessageContainingAll("--s3-credential-process", file.toString());
+        assertThatThrownBy(process::resolveLocation)
+                .hasMessageContainingAll("--s3-credential-process", file.toString());
     }
 
     private static void writeCredentials(Path file, String token, long expirationSeconds) throws IOException {
@@ -161,7 +165,10 @@ class S3StoreTest {
 
     private RepositoryLocation createSessionLocation(String token, long expirationMillis) {
         return RepositoryLocation.newBuilder()
-                .setS3(server.getLocation().toBuilder().setSessionId(1).setSessionToken(token).setExpirationMillis(expirationMillis))
+                .setS3(server.getLocation().toBuilder()
+                        .setSessionId(1)
+                        .setSessionToken(token)
+                        .setExpirationMillis(expirationMillis))
                 .build();
     }
 }

@@ -41,6 +41,7 @@ import picocli.CommandLine.Option;
             BackupRestoreCommand.class,
             BackupCommand.ListBackups.class,
             BackupCommand.Delete.class,
+            BackupPruneCommand.class,
             BackupCommand.Cancel.class
         })
 public final class BackupCommand {
@@ -121,7 +122,10 @@ public final class BackupCommand {
         @Option(names = "--full", description = "With --repository: copy unchanged groups too.")
         boolean isFull;
 
-        @Option(names = "--sample-packs", description = "With --repository: read only a 32nd of the reused packs. Up to 31 backups can then inherit a damaged one.")
+        @Option(
+                names = "--sample-packs",
+                description =
+                        "With --repository: read only a 32nd of the reused packs. Up to 31 backups can then inherit a damaged one.")
         boolean samplesPacks;
 
         @Override
@@ -142,8 +146,10 @@ public final class BackupCommand {
                     file.finishFile();
                     return verifyBackup(repository.openBackup(null), options, terminal);
                 }
-                BackupCreator.Mode incrementalMode = samplesPacks ? BackupCreator.Mode.SAMPLED : BackupCreator.Mode.INCREMENTAL;
-Summary summary = new Summary(creator.copyCluster(isFull ? BackupCreator.Mode.FULL : incrementalMode), true);
+                BackupCreator.Mode incrementalMode =
+                        samplesPacks ? BackupCreator.Mode.SAMPLED : BackupCreator.Mode.INCREMENTAL;
+                Summary summary =
+                        new Summary(creator.copyCluster(isFull ? BackupCreator.Mode.FULL : incrementalMode), true);
                 return CommandResult.createSuccess(summary, summary.formatText());
             }
         }

@@ -81,7 +81,12 @@ final class BackupOptions {
         if (file != null) {
             return createLocalRunner(opened, () -> client);
         }
-return new NodeTaskRunner(control, createTemplate(defaultNodeMegabytesPerSecond).build(), repository.getLocationSource(), new NodeTaskRunner.NodeUsages(), terminal::printProgress);
+        return new NodeTaskRunner(
+                control,
+                createTemplate(defaultNodeMegabytesPerSecond).build(),
+                repository.getLocationSource(),
+                new NodeTaskRunner.NodeUsages(),
+                terminal::printProgress);
     }
 
     private BackupTask.Builder createTemplate(int defaultMegabytesPerSecond) {

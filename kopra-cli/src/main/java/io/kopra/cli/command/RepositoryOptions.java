@@ -1,17 +1,17 @@
 package io.kopra.cli.command;
 
-import io.kopra.backup.storage.CredentialProcess;
-import java.time.InstantSource;
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.S3Location;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.storage.CredentialProcess;
 import io.kopra.backup.storage.ObjectStore;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ final class RepositoryOptions {
     @Option(
             names = "--s3-credential-process",
             paramLabel = "COMMAND",
-            description = "A shell command that prints credentials as AWS's credential_process does. It runs again before they expire. Default: the fixed credentials of the environment.")
+            description =
+                    "A shell command that prints credentials as AWS's credential_process does. It runs again before they expire. Default: the fixed credentials of the environment.")
     @Nullable
     String credentialCommand;
 
@@ -79,18 +80,22 @@ final class RepositoryOptions {
                         && String.valueOf(endpoint.getScheme()).matches("https?"),
                 "An S3 repository needs an HTTP or HTTPS URL as --s3-endpoint");
         S3Location.Builder bucket = S3Location.newBuilder()
-                        .setEndpoint(endpoint.toString())
-                        .setRegion(region)
-                        .setBucket(parts.group(1))
-                        .setPrefix(parts.group(2).isEmpty() ? "" : parts.group(2) + "/");
+                .setEndpoint(endpoint.toString())
+                .setRegion(region)
+                .setBucket(parts.group(1))
+                .setPrefix(parts.group(2).isEmpty() ? "" : parts.group(2) + "/");
         if (credentialCommand != null) {
-            CredentialProcess process = new CredentialProcess(bucket.build(), credentialCommand, InstantSource.system());
-            return () -> RepositoryLocation.newBuilder().setS3(process.resolveLocation()).build();
+            CredentialProcess process =
+                    new CredentialProcess(bucket.build(), credentialCommand, InstantSource.system());
+            return () -> RepositoryLocation.newBuilder()
+                    .setS3(process.resolveLocation())
+                    .build();
         }
         bucket.setAccessKeyId(requireVariable("AWS_ACCESS_KEY_ID"))
-                        .setSecretAccessKey(requireVariable("AWS_SECRET_ACCESS_KEY"))
-                        .setSessionToken(System.getenv().getOrDefault("AWS_SESSION_TOKEN", ""));
-        return Suppliers.ofInstance(RepositoryLocation.newBuilder().setS3(bucket).build());
+                .setSecretAccessKey(requireVariable("AWS_SECRET_ACCESS_KEY"))
+                .setSessionToken(System.getenv().getOrDefault("AWS_SESSION_TOKEN", ""));
+        return Suppliers.ofInstance(
+                RepositoryLocation.newBuilder().setS3(bucket).build());
     }
 
     private static String requireVariable(String name) {

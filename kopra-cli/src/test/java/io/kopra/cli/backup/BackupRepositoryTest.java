@@ -17,10 +17,12 @@ import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.BackupChange;
+import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.Row;
@@ -32,6 +34,7 @@ import io.kopra.backup.PartitionExecutor;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupDeleter;
+import io.kopra.backup.repository.BackupIds;
 import io.kopra.backup.repository.CutLease;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ConcurrentTasks;
@@ -47,6 +50,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -164,6 +168,42 @@ class BackupRepositoryTest {
 
         cluster.runOffline(0, "delete", repository, formatIdOption(second));
         assertThat(listFiles(root)).isEmpty();
+    }
+
+    /** The first backup is from a wrong clock. If the later ones took its time, they would all be of one day. */
+    @Test
+    void pruneKeepsTheLatestBackupAndThoseOfOtherClusters() {
+        long futureMillis = Instant.parse("2999-01-01T00:00:00Z").toEpochMilli();
+        String futureId = BackupIds.generateId(futureMillis);
+        try (Repository target = openRepository()) {
+            target.putIndex(PartitionIndex.newBuilder().setBackupId(futureId).build());
+            target.finishBackup(BackupManifest.newBuilder()
+                    .setFormatVersion(Repository.FORMAT_VERSION)
+                    .setBackupId(futureId)
+                    .setCreatedMillis(futureMillis)
+                    .setClusterId("other")
+                    .setShardCount(1)
+                    .setShardsPerPartition(1)
+                    .build());
+            assertThat(cluster.runBackupCommand(1, "prune", repository, "--keep-daily=1")
+                            .toString())
+                    .contains("NOT_FOUND");
+            JsonObject earlier = cluster.runBackupCommand(0, "create", repository);
+            addToCount("account1", 5);
+            JsonObject later = cluster.runBackupCommand(0, "create", repository);
+            assertThat(later.get("created_at").getAsString()).doesNotStartWith("2999");
+
+            cluster.runBackupCommand(2, "prune", repository);
+            for (boolean isDryRun : List.of(true, false)) {
+                assertThat(cluster.runBackupCommand(0, "prune", repository, "--keep-daily=1", "--dry-run=" + isDryRun)
+                                .getAsJsonArray("deleted_backup_ids"))
+                        .containsExactly(earlier.get("backup_id"));
+            }
+
+            assertThat(target.readCatalog().ids())
+                    .containsExactly(futureId, later.get("backup_id").getAsString());
+            cluster.runOffline(0, "verify", repository, formatIdOption(later));
+        }
     }
 
     /** In a full repository, the removal of the started manifest is the first step of a delete. */

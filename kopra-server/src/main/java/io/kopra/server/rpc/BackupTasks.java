@@ -1,6 +1,5 @@
 package io.kopra.server.rpc;
 
-import io.kopra.backup.task.RepositorySession;
 import com.google.common.base.Suppliers;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -16,7 +15,7 @@ import io.kopra.backup.PartitionExecutor;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
-import io.kopra.backup.storage.ObjectStore;
+import io.kopra.backup.task.RepositorySession;
 import io.kopra.backup.task.SharedResources;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.backup.task.TaskHost;
@@ -52,7 +51,8 @@ public final class BackupTasks {
 
     private final SharedResources<ClientConfig, KopraClient> clients =
             new SharedResources<>(KopraClient::new, KopraClient::close, IDLE_EXECUTOR);
-    private final SharedResources<RepositoryLocation, RepositorySession> sessions = new SharedResources<>(RepositorySession::new, RepositorySession::close, IDLE_EXECUTOR);
+    private final SharedResources<RepositoryLocation, RepositorySession> sessions =
+            new SharedResources<>(RepositorySession::new, RepositorySession::close, IDLE_EXECUTOR);
     private final SharedResources<String, Dispatcher> dispatchersByBackupId = new SharedResources<>(
             _ -> openDispatcher(), dispatcher -> dispatcher.admin().close(), IDLE_EXECUTOR);
     private final NetworkConfig network;
@@ -93,11 +93,11 @@ public final class BackupTasks {
 
     private BackupTaskResult executeTask(BackupTask task) {
         return sessions.callWithResource(RepositorySession.createSessionKey(task.getLocation()), session -> {
-session.updateCredentials(task.getLocation());
-if (task.getKindCase() == BackupTask.KindCase.KIND_NOT_SET) {
-    return BackupTaskResult.getDefaultInstance();
-}
-Repository repository = session.getRepository();
+            session.updateCredentials(task.getLocation());
+            if (task.getKindCase() == BackupTask.KindCase.KIND_NOT_SET) {
+                return BackupTaskResult.getDefaultInstance();
+            }
+            Repository repository = session.getRepository();
             if (!task.hasRelease() && !task.hasReleasePartition()) {
                 // Fails if this node's directory is not the one that the command sees.
                 repository.checkBackupExists(task.getBackupId());
@@ -119,8 +119,8 @@ Repository repository = session.getRepository();
         ClusterControl control = new ClusterControl(
                 dispatcher.admin(), shardMapReader.get(), Duration.ofMillis(task.getRequestTimeoutMillis()));
         Queue<String> notices = new ConcurrentLinkedQueue<>();
-        TaskRunner runner =
-                new NodeTaskRunner(control, task.toBuilder().clearKind().build(), session::getLocation, dispatcher.nodes(), notices::add);
+        TaskRunner runner = new NodeTaskRunner(
+                control, task.toBuilder().clearKind().build(), session::getLocation, dispatcher.nodes(), notices::add);
         BackupTaskResult result = new PartitionExecutor(control, runner).executeTask(task, session::getRepository);
         return result.toBuilder().addAllNotices(notices).build();
     }

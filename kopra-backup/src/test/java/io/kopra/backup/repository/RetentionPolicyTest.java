@@ -1,0 +1,65 @@
+package io.kopra.backup.repository;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.BackupManifest;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetentionPolicyTest {
+    private final Repository repository = new Repository(new MemoryStore());
+
+    /** The Mondays of January 2027 are the 4th, 11th, 18th and 25th. */
+    @ParameterizedTest
+    @CsvSource({"1,0,26", "3,0,11 25 26", "0,3,10 11 26", "2,4,03 10 11 25 26", "99,0,02 03 09 10 11 25 26"})
+    void keepsTheLastBackupOfEachPeriodThatHasOne(int dailyCount, int weeklyCount, String expectedDays) {
+        for (String day : List.of("02", "03", "09", "10", "11", "25", "26")) {
+            repository.finishBackup(startBackup("own", day + "T00:00"));
+            repository.finishBackup(startBackup("own", day + "T23:59"));
+        }
+
+        RetentionPolicy.Selection selection =
+                new RetentionPolicy(dailyCount, weeklyCount).selectBackups(repository, "own");
+
+        assertThat(selection.keptBackupIds())
+                .allMatch(backupId -> backupId.contains("-235900-"))
+                .map(backupId -> backupId.substring(6, 8))
+                .containsExactly(expectedDays.split(" "));
+        assertThat(selection.deletedBackupIds())
+                .hasSize(14 - selection.keptBackupIds().size());
+    }
+
+    @Test
+    void onlyIntactFinishedBackupsOfTheClusterCount() {
+        repository.finishBackup(startBackup("other", "01T00:00"));
+        String stoppedId = startBackup("own", "02T00:00").getBackupId();
+        BackupManifest latest = startBackup("own", "03T00:00");
+        repository.finishBackup(latest);
+        repository
+                .store()
+                .putObject("finished/" + startBackup("own", "04T00:00").getBackupId(), ByteString.EMPTY);
+        String runningId = startBackup("own", "05T00:00").getBackupId();
+        repository.finishBackup(startBackup("other", "06T00:00"));
+
+        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own"))
+                .isEqualTo(new RetentionPolicy.Selection(List.of(latest.getBackupId(), runningId), List.of(stoppedId)));
+    }
+
+    private BackupManifest startBackup(String clusterId, String dayAndTime) {
+        long createdMillis = Instant.parse("2027-01-" + dayAndTime + ":00Z").toEpochMilli();
+        BackupManifest manifest = BackupManifest.newBuilder()
+                .setFormatVersion(Repository.FORMAT_VERSION)
+                .setBackupId(BackupIds.generateId(createdMillis))
+                .setCreatedMillis(createdMillis)
+                .setClusterId(clusterId)
+                .setShardCount(1)
+                .setShardsPerPartition(1)
+                .build();
+        repository.startBackup(manifest);
+        return manifest;
+    }
+}

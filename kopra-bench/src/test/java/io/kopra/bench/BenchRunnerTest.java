@@ -74,6 +74,17 @@ class BenchRunnerTest {
     }
 
     @Test
+    void verifiesMailboxesThatHaveBeenReset() throws Exception {
+        cluster.client.deleteGroup("reset-0", TIMEOUT).requireCommitted();
+        for (String loadOption : List.of("--seed 2", "--reuse-groups")) {
+            BenchResult result = runBenchmark(
+                    WorkloadKind.MAIL_BODIES, "--groups 2 --rate 200 --group-prefix reset- " + loadOption, _ -> {});
+            assertThat(result.verification().problems()).isEmpty();
+            assertThat(result.operations().get("set_flags").commitCount()).isPositive();
+        }
+    }
+
+    @Test
     void countsEachDeliveredInvitation() throws Exception {
         BenchResult result = runBenchmark(WorkloadKind.FANOUT, "--groups 30 --receivers 20 --rate 5", _ -> {});
         assertThat(result.verification().problems()).isEmpty();

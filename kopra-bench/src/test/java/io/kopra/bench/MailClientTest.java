@@ -3,6 +3,7 @@ package io.kopra.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
 import io.kopra.mail.Actions;
 import io.kopra.mail.MailClient;
 import io.kopra.mail.Mailbox;
@@ -18,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Is in this module because it needs a node, which kopra-mail does not depend on. */
 class MailClientTest {
@@ -54,6 +57,38 @@ class MailClientTest {
                     .containsExactly(31L, 32L, 33L, 34L);
             assertThat(readSequences(client, 35)).containsExactly(36L, 37L);
             assertThat(readSequences(client, 37)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsADeviceOnceThatItsHistoryIsLost(boolean changesResetToken, @TempDir Path directory) throws IOException {
+        try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
+            MailClient client = new MailClient(cluster.client.getAsyncClient(), SingleNodeCluster.TIMEOUT);
+            Change lostDelivery = deliverMessage(client);
+            assertThat(readChanges(client, Change.getDefaultInstance())).containsExactly(lostDelivery);
+            if (changesResetToken) {
+                cluster.client.deleteGroup("alice", SingleNodeCluster.TIMEOUT).requireCommitted();
+                assertThat(client.readChanges("alice", lostDelivery.getSequence(), 10)
+                                .join()
+                                .value()
+                                .changes())
+                        .extracting(Change::getKind)
+                        .containsExactly(Change.Kind.RESET);
+            } else {
+                cluster.client
+                        .runTransaction(
+                                "alice",
+                                SingleNodeCluster.TIMEOUT,
+                                transaction -> transaction.deleteRange(KeyRanges.ALL_KEYS))
+                        .requireCommitted();
+                assertThat(deliverMessage(client).getSequence()).isEqualTo(lostDelivery.getSequence());
+            }
+
+            List<Change> changes = readChanges(client, lostDelivery);
+            assertThat(changes).extracting(Change::getKind).containsExactly(Change.Kind.RESET);
+            Change delivery = deliverMessage(client);
+            assertThat(readChanges(client, changes.getFirst())).containsExactly(delivery);
         }
     }
 
@@ -95,6 +130,19 @@ class MailClientTest {
                 }
             }
         }
+    }
+
+    private static Change deliverMessage(MailClient client) {
+        return client.runAction("alice", Actions.DELIVER_MESSAGE, Mail.getDefaultInstance())
+                .join()
+                .value();
+    }
+
+    private static List<Change> readChanges(MailClient client, Change lastChange) {
+        return client.readChanges("alice", MailClient.createSyncToken(lastChange), 10)
+                .join()
+                .value()
+                .changes();
     }
 
     private static List<Long> readSequences(MailClient client, long afterSequence) {

@@ -80,12 +80,14 @@ public final class AccountRecount {
     }
 
     private void checkSequences() {
-        checkEqual("change count", (long) changes.size(), account.getChangeCount());
-        for (int index = 0; index < changes.size(); index++) {
-            if (!checkEqual("change sequence", index + 1L, changes.get(index).getSequence())) {
+        long lastSequence = 0;
+        for (Change change : changes) {
+            lastSequence = Math.max(lastSequence + 1, change.getKind() == Change.Kind.RESET ? change.getSequence() : 0);
+            if (!checkEqual("change sequence", lastSequence, change.getSequence())) {
                 return;
             }
         }
+        checkEqual("change count", lastSequence, account.getChangeCount());
     }
 
     private void replayChanges() {
@@ -102,6 +104,7 @@ public final class AccountRecount {
                 case CONTACT_DELETED -> expectedRows.remove(AccountKeys.createContactKey(itemId));
                 case EVENT_SAVED -> expectedRows.put(AccountKeys.createEventKey(itemId), 0);
                 case EVENT_DELETED -> expectedRows.remove(AccountKeys.createEventKey(itemId));
+                case RESET -> lastUid = change.getSequence();
                 case NONE, UNRECOGNIZED -> problems.add("change " + change.getSequence() + " has no known kind");
             }
         }

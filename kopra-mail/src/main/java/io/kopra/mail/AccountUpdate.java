@@ -4,11 +4,14 @@ import static io.kopra.mail.AccountKeys.ACCOUNT_KEY;
 import static io.kopra.mail.AccountKeys.createChangePageKey;
 import static io.kopra.mail.Values.parseValue;
 
+import com.google.protobuf.Empty;
 import io.kopra.api.Transaction;
 import io.kopra.mail.proto.AccountRow;
 import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.ChangePageRow;
 import io.kopra.mail.proto.FolderCounts;
+import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * One transaction's update of the account row: the next UID, the folder counts and the end of the change log. Keeping
@@ -18,12 +21,28 @@ final class AccountUpdate {
     static final int CHANGES_PER_PAGE = 16;
     static final int MAX_FOLDERS = 1_000;
 
+    /** After a reset, UIDs and sequence numbers have {@code uid_validity} above this many bits. */
+    private static final int COUNTER_BITS = 31;
+
     private final Transaction transaction;
     private final AccountRow.Builder account;
+    private boolean hasAppendedReset;
 
     AccountUpdate(Transaction transaction) {
         this.transaction = transaction;
         this.account = parseValue(AccountRow.parser(), transaction.getValue(ACCOUNT_KEY)).toBuilder();
+        if (account.getResetToken() != transaction.getResetToken()) {
+            appendReset(transaction.getResetToken());
+        }
+    }
+
+    /** Logs the reset that a restore, deletion or rollback of the group requires, unless an earlier action has. */
+    static Empty logPendingReset(Transaction transaction, Empty argument) {
+        AccountUpdate update = new AccountUpdate(transaction);
+        if (update.hasAppendedReset) {
+            update.writeAccount();
+        }
+        return argument;
     }
 
     long allocateUid() {
@@ -52,14 +71,14 @@ final class AccountUpdate {
     /** Numbers a change and appends it to the log. A full page moves to a row of its own. */
     Change appendChange(Change.Builder unnumberedChange) {
         long sequence = account.getChangeCount() + 1;
-        Change change = unnumberedChange.setSequence(sequence).build();
+        Change change = unnumberedChange
+                .setSequence(sequence)
+                .setTag(ThreadLocalRandom.current().nextInt())
+                .build();
         account.setChangeCount(sequence).addEncodedChanges(change.toByteString());
         if (sequence % CHANGES_PER_PAGE == 0) {
-            ChangePageRow page = ChangePageRow.newBuilder()
-                    .addAllEncodedChanges(account.getEncodedChangesList())
-                    .build();
-            transaction.putValue(createChangePageKey(sequence / CHANGES_PER_PAGE - 1), page.toByteString());
-            account.clearEncodedChanges();
+            writePage();
+            account.setPreviousTag(change.getTag());
         }
         return change;
     }
@@ -73,6 +92,37 @@ final class AccountUpdate {
 
     void writeAccount() {
         transaction.putValue(ACCOUNT_KEY, account.build().toByteString());
+    }
+
+    /**
+     * Skips the UIDs and sequence numbers that the lost history may have used. The bits of {@code resetToken} separate two restores
+     * of one backup that read the same wall clock second.
+     */
+    private void appendReset(long resetToken) {
+        if (account.getEncodedChangesCount() > 0) {
+            writePage();
+        }
+        long uidValidity = Math.max(
+                (account.getChangeCount() >> COUNTER_BITS) + 1, Instant.now().getEpochSecond());
+        long skippedCount =
+                (uidValidity << COUNTER_BITS | resetToken >>> (Long.SIZE - COUNTER_BITS + 1)) & -CHANGES_PER_PAGE;
+        account.setResetToken(resetToken)
+                .setResetSequence(skippedCount + 1)
+                .setUidValidity(uidValidity)
+                .setLastUid(skippedCount + 1)
+                .setChangeCount(skippedCount);
+        appendChange(Change.newBuilder().setKind(Change.Kind.RESET));
+        hasAppendedReset = true;
+    }
+
+    private void writePage() {
+        ChangePageRow page = ChangePageRow.newBuilder()
+                .addAllEncodedChanges(account.getEncodedChangesList())
+                .setPreviousTag(account.getPreviousTag())
+                .build();
+        transaction.putValue(
+                createChangePageKey((account.getChangeCount() - 1) / CHANGES_PER_PAGE), page.toByteString());
+        account.clearEncodedChanges();
     }
 
     private int findOrAddFolder(int folderId) {

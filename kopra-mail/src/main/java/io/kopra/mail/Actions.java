@@ -1,5 +1,6 @@
 package io.kopra.mail;
 
+import com.google.protobuf.Empty;
 import io.kopra.mail.proto.Booking;
 import io.kopra.mail.proto.BookingResponse;
 import io.kopra.mail.proto.Change;
@@ -30,6 +31,8 @@ public final class Actions {
     public static final DeleteEvent DELETE_EVENT = new DeleteEvent();
     public static final InviteGuests INVITE_GUESTS = new InviteGuests();
     public static final BookSlots BOOK_SLOTS = new BookSlots();
+
+    static final LogPendingReset LOG_PENDING_RESET = new LogPendingReset();
 
     private Actions() {}
 
@@ -66,6 +69,12 @@ public final class Actions {
     public static final class DeleteMessage extends Action<DeleteRequest, Change> {
         public DeleteMessage() {
             super("mail.delete", DeleteRequest.parser(), Change.parser(), Mailbox::deleteMessage);
+        }
+    }
+
+    public static final class LogPendingReset extends Action<Empty, Empty> {
+        public LogPendingReset() {
+            super("mail.reset", Empty.parser(), Empty.parser(), AccountUpdate::logPendingReset);
         }
     }
 

@@ -1,10 +1,10 @@
 package io.kopra.mail;
 
 import static io.kopra.mail.AccountKeys.ACCOUNT_KEY;
-import static io.kopra.mail.AccountUpdate.CHANGES_PER_PAGE;
 import static io.kopra.mail.Values.parseValue;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.kopra.api.Counters;
@@ -13,6 +13,7 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.client.AsyncKopraClient;
 import io.kopra.client.CommitOutcome;
@@ -25,12 +26,15 @@ import io.kopra.mail.proto.ChangePage;
 import io.kopra.mail.proto.Contact;
 import io.kopra.mail.proto.Event;
 import io.kopra.mail.proto.MessageSummary;
+import io.kopra.mail.proto.SyncToken;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,25 +91,31 @@ public final class MailClient {
 
     /** Reads the folder counts and the latest change sequence, with one get. */
     public CompletableFuture<ReadResult<Account>> readAccount(String userId) {
-        return runQueries(
-                userId, results -> parseValue(Account.parser(), extractValue(results.get(0))), createGet(ACCOUNT_KEY));
+        return queryAccount(userId, (account, results) -> account, createGet(ACCOUNT_KEY));
     }
 
-    /** Reads up to {@code limit} changes after {@code afterSequence}, with two gets. The limit must be positive. */
+    /**
+     * Reads up to {@code limit} changes for a device that has applied those up to {@code token}, with two gets. The limit must be
+     * positive. The only change is a {@code RESET} if the account has since been restored, deleted or rolled back.
+     */
+    public CompletableFuture<ReadResult<ChangeList>> readChanges(String userId, SyncToken token, int limit) {
+        return readChangeLog(userId, token.getSequence(), limit, log -> log.followsTag(token.getTag()));
+    }
+
+    /**
+     * Reads the log from any sequence number. It reports a {@code RESET} too, but a number alone cannot show a rollback that no
+     * operator has declared. So a device passes its {@link SyncToken} instead.
+     */
     public CompletableFuture<ReadResult<ChangeList>> readChanges(String userId, long afterSequence, int limit) {
-        Key pageKey = AccountKeys.createChangePageKey(afterSequence / CHANGES_PER_PAGE);
-        return runQueries(
-                userId,
-                results -> {
-                    ChangePage page = parseValue(ChangePage.parser(), extractValue(results.get(0)));
-                    Account account = parseValue(Account.parser(), extractValue(results.get(1)));
-                    List<Change> changes = new ArrayList<>();
-                    appendConsecutive(changes, page.getChangesList(), afterSequence, limit);
-                    appendConsecutive(changes, account.getRecentChangesList(), afterSequence, limit);
-                    return new ChangeList(changes, account.getChangeCount());
-                },
-                createGet(pageKey),
-                createGet(ACCOUNT_KEY));
+        return readChangeLog(userId, afterSequence, limit, ChangeLog::containsSequence);
+    }
+
+    /** Returns the token of a device that has applied all changes up to {@code change}. */
+    public static SyncToken createSyncToken(Change change) {
+        return SyncToken.newBuilder()
+                .setSequence(change.getSequence())
+                .setTag(change.getTag())
+                .build();
     }
 
     /** Lists up to {@code limit} messages of a folder with UIDs below {@code beforeUid}, newest first, with one scan. Pass {@link Long#MAX_VALUE} for the newest. */
@@ -142,13 +152,35 @@ public final class MailClient {
                 createGet(SharedCalendar.DECLINED_COUNT_KEY));
     }
 
-    private static void appendConsecutive(
-            List<Change> changes, List<Change> candidates, long afterSequence, int limit) {
-        for (Change candidate : candidates) {
-            if (changes.size() < limit && candidate.getSequence() == afterSequence + changes.size() + 1) {
-                changes.add(candidate);
+    private CompletableFuture<ReadResult<ChangeList>> readChangeLog(
+            String userId, long afterSequence, int limit, Predicate<ChangeLog> isContinuous) {
+        return queryAccount(
+                userId,
+                (account, results) -> {
+                    ChangeLog log = new ChangeLog(
+                            afterSequence, parseValue(ChangePage.parser(), extractValue(results.get(1))), account);
+                    List<Change> changes = isContinuous.test(log) ? log.listChanges(limit) : List.of(log.createReset());
+                    return new ChangeList(changes, account.getChangeCount());
+                },
+                createGet(ACCOUNT_KEY),
+                createGet(ChangeLog.createPageKey(afterSequence)));
+    }
+
+    /** The first query gets the account row. If that precedes a reset of the group, this logs the reset and reads again. */
+    private <T> CompletableFuture<ReadResult<T>> queryAccount(
+            String userId, BiFunction<Account, List<QueryResult>, T> parseResults, Query... queries) {
+        return executeQueries(userId, queries).thenCompose(response -> {
+            Account account = parseValue(Account.parser(), extractValue(response.getResults(0)));
+            if (account.getResetToken() == response.getResetToken()) {
+                return CompletableFuture.completedFuture(new ReadResult<>(
+                        response.getPosition(), parseResults.apply(account, response.getResultsList())));
             }
-        }
+            return runAction(userId, Actions.LOG_PENDING_RESET, Empty.getDefaultInstance())
+                    .thenCompose(result -> {
+                        result.outcome().requireCommitted();
+                        return queryAccount(userId, parseResults, queries);
+                    });
+        });
     }
 
     /** A key holds an id as a signed number, so the unsigned ids from 2^63 are stored before id 0. */
@@ -176,11 +208,16 @@ public final class MailClient {
     /** Runs all queries in one request, at one position. */
     private <T> CompletableFuture<ReadResult<T>> runQueries(
             String groupId, Function<List<QueryResult>, T> parseResults, Query... queries) {
-        ReadRequest read =
-                ReadRequest.newBuilder().addAllQueries(List.of(queries)).build();
-        return client.executeRead(groupId, read, timeout)
+        return executeQueries(groupId, queries)
                 .thenApply(response ->
                         new ReadResult<>(response.getPosition(), parseResults.apply(response.getResultsList())));
+    }
+
+    private CompletableFuture<Response> executeQueries(String groupId, Query... queries) {
+        return client.executeRead(
+                groupId,
+                ReadRequest.newBuilder().addAllQueries(List.of(queries)).build(),
+                timeout);
     }
 
     private static Query createGet(Key key) {

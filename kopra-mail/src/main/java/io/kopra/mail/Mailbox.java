@@ -68,6 +68,9 @@ public final class Mailbox {
 
     /** Replaces the flags of a message. */
     public static Change setFlags(Transaction transaction, SetFlagsRequest request) {
+        if (request.hasSyncToken()) {
+            ChangeLog.requireValidToken(transaction, request.getSyncToken());
+        }
         IndexEntry entry = findMessage(transaction, request.getUid());
         if (entry == null) {
             return NO_CHANGE;
@@ -80,6 +83,9 @@ public final class Mailbox {
     }
 
     public static Change moveMessage(Transaction transaction, MoveRequest request) {
+        if (request.hasSyncToken()) {
+            ChangeLog.requireValidToken(transaction, request.getSyncToken());
+        }
         IndexEntry entry = findMessage(transaction, request.getUid());
         if (entry == null) {
             return NO_CHANGE;
@@ -93,6 +99,9 @@ public final class Mailbox {
     }
 
     public static Change deleteMessage(Transaction transaction, DeleteRequest request) {
+        if (request.hasSyncToken()) {
+            ChangeLog.requireValidToken(transaction, request.getSyncToken());
+        }
         long uid = request.getItemId();
         IndexEntry entry = findMessage(transaction, uid);
         if (entry == null) {

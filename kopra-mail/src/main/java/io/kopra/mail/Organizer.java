@@ -24,8 +24,7 @@ public final class Organizer {
     }
 
     public static Change deleteContact(Transaction transaction, DeleteRequest request) {
-        return deleteItem(
-                transaction, createContactKey(request.getItemId()), Kind.CONTACT_DELETED, request.getItemId());
+        return deleteItem(transaction, createContactKey(request.getItemId()), Kind.CONTACT_DELETED, request);
     }
 
     public static Change saveEvent(Transaction transaction, Event event) {
@@ -34,7 +33,7 @@ public final class Organizer {
     }
 
     public static Change deleteEvent(Transaction transaction, DeleteRequest request) {
-        return deleteItem(transaction, createEventKey(request.getItemId()), Kind.EVENT_DELETED, request.getItemId());
+        return deleteItem(transaction, createEventKey(request.getItemId()), Kind.EVENT_DELETED, request);
     }
 
     /** Saves an event, and queues one message that saves it in every guest's calendar. */
@@ -52,12 +51,15 @@ public final class Organizer {
                 : Optional.empty();
     }
 
-    private static Change deleteItem(Transaction transaction, Key key, Kind kind, long itemId) {
+    private static Change deleteItem(Transaction transaction, Key key, Kind kind, DeleteRequest request) {
+        if (request.hasSyncToken()) {
+            ChangeLog.requireValidToken(transaction, request.getSyncToken());
+        }
         if (transaction.getValue(key) == null) {
             return Mailbox.NO_CHANGE;
         }
         transaction.deleteRow(key);
-        return logChange(transaction, kind, itemId);
+        return logChange(transaction, kind, request.getItemId());
     }
 
     private static Change logChange(Transaction transaction, Kind kind, long itemId) {

@@ -3,6 +3,7 @@ package io.kopra.mail;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
 import io.kopra.api.Transaction;
 import io.kopra.api.WriteBuffer;
@@ -14,6 +15,7 @@ import java.util.function.BiFunction;
 /** A group in memory, for testing transaction functions without a cluster. */
 final class MemoryGroup {
     private final WriteBuffer rows = new WriteBuffer();
+    long resetToken;
     Writes lastWrites = Writes.getDefaultInstance();
 
     <A, R> R runFunction(BiFunction<Transaction, A, R> function, A argument) {
@@ -25,17 +27,18 @@ final class MemoryGroup {
     }
 
     BufferedTransaction beginTransaction() {
-        return new BufferedTransaction("group", 0, rows.readThrough(new RowReader() {
-            @Override
-            public ByteString getValue(ByteString key) {
-                return null;
-            }
+        return new BufferedTransaction(
+                "group", () -> new ReadVersion(0, 0, resetToken), rows.readThrough(new RowReader() {
+                    @Override
+                    public ByteString getValue(ByteString key) {
+                        return null;
+                    }
 
-            @Override
-            public QueryResult scanRows(Scan scan) {
-                return QueryResult.getDefaultInstance();
-            }
-        }));
+                    @Override
+                    public QueryResult scanRows(Scan scan) {
+                        return QueryResult.getDefaultInstance();
+                    }
+                }));
     }
 
     static AccountRecount recountAccount(Transaction transaction) {

@@ -3,7 +3,7 @@ package io.kopra.bench.workload;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** What the generator knows of each of its groups, in 48 bytes a group and without an object for any. Thread-safe. */
+/** What the generator knows of each of its groups, in 56 bytes a group and without an object for any. Thread-safe. */
 @SuppressWarnings("EnumOrdinal") // Ordinals only index an array in memory.
 final class GroupLedger {
     private static final int FIELD_COUNT = Field.values().length;
@@ -32,12 +32,23 @@ final class GroupLedger {
     private final AtomicIntegerArray values;
     /** The highest position that any answer had. A position can exceed the range of an int. */
     private final AtomicLongArray positions;
+    /** The sequence number of each mailbox's latest reset. The sequence numbers and UIDs in {@code values} count from it. */
+    private final AtomicLongArray resetSequences;
 
     private final long originNanos = System.nanoTime() - (CONTENTION_WINDOW_MILLIS + 1) * 1_000_000L;
 
     GroupLedger(int groupCount) {
         values = new AtomicIntegerArray(Math.multiplyExact(groupCount, FIELD_COUNT));
         positions = new AtomicLongArray(groupCount);
+        resetSequences = new AtomicLongArray(groupCount);
+    }
+
+    long getResetSequence(int group) {
+        return resetSequences.get(group);
+    }
+
+    void setResetSequence(int group, long sequence) {
+        resetSequences.set(group, sequence);
     }
 
     long getPosition(int group) {

@@ -63,13 +63,16 @@ final class MailReads {
                 traffic.trackRead(
                         arrival,
                         groupId,
-                        client.readChanges(groupId, afterSequence, MAX_CHANGE_COUNT),
+                        client.readChanges(groupId, check.resetSequence + afterSequence, MAX_CHANGE_COUNT),
                         result -> check.checkChanges(result, afterSequence));
             }
             case FETCH_BODY -> {
                 int uid = chooseUid(group);
                 traffic.trackRead(
-                        arrival, groupId, client.readBody(groupId, uid), result -> check.checkBody(result, uid));
+                        arrival,
+                        groupId,
+                        client.readBody(groupId, check.resetSequence + uid),
+                        result -> check.checkBody(result, uid));
             }
             default ->
                 traffic.trackRead(
@@ -103,12 +106,14 @@ final class MailReads {
         private final int group;
         private final String groupId;
         private final long minPosition;
+        private final long resetSequence;
         private final int minSequence;
 
         ReadCheck(int group, String groupId) {
             this.group = group;
             this.groupId = groupId;
             this.minPosition = ledger.getPosition(group);
+            this.resetSequence = ledger.getResetSequence(group);
             this.minSequence = ledger.getValue(group, SEQUENCE);
         }
 
@@ -158,8 +163,8 @@ final class MailReads {
         }
 
         private void checkSequence(long sequence) {
-            traffic.checkNotStale(groupId, "the change count", sequence, minSequence);
-            ledger.raiseValue(group, SEQUENCE, sequence);
+            traffic.checkNotStale(groupId, "the change count", sequence - resetSequence, minSequence);
+            ledger.raiseValue(group, SEQUENCE, sequence - resetSequence);
         }
     }
 }

@@ -64,7 +64,11 @@ final class MailVerifier {
                         findings.reportViolation(groupId, "a message differs from what was delivered");
                     }
                 }));
-        Map<Boolean, List<Change>> changesByIsDelivery = recount.getChanges().stream()
+        long resetSequence = ledger.getResetSequence(group);
+        List<Change> changesSinceReset = recount.getChanges().stream()
+                .filter(change -> change.getSequence() > resetSequence)
+                .toList();
+        Map<Boolean, List<Change>> changesByIsDelivery = changesSinceReset.stream()
                 .skip(ledger.getValue(group, BASE_SEQUENCE))
                 .collect(Collectors.partitioningBy(change -> change.getKind() == Change.Kind.MESSAGE_DELIVERED));
         int deliveryCount = changesByIsDelivery.getOrDefault(true, List.of()).size();
@@ -75,7 +79,7 @@ final class MailVerifier {
         Traffic traffic = context.traffic();
         recount.getProblems().forEach(problem -> findings.reportViolation(groupId, "%s", problem));
         traffic.checkNotStale(
-                groupId, "the final change count", recount.getChanges().size(), ledger.getValue(group, SEQUENCE));
+                groupId, "the final change count", changesSinceReset.size(), ledger.getValue(group, SEQUENCE));
         traffic.checkCount(
                 groupId,
                 waitState == DeliveryWait.State.STILL_QUEUED ? "deliveries (others are still queued)" : "deliveries",

@@ -114,24 +114,37 @@ final class MailWorkload implements Workload {
         TransactionResult<Change> result = client.runAction(groups.formatId(group), Actions.IMPORT_MESSAGES, batch)
                 .join();
         ledger.raisePosition(group, result.outcome().requireCommitted().position());
-        if (Objects.requireNonNull(result.value()).getSequence() != expectedSequence) {
+        long sequence = Objects.requireNonNull(result.value()).getSequence();
+        if (sequence != ledger.getResetSequence(group) + expectedSequence) {
+            // A new mailbox starts with a reset if its shard has ever been recovered.
+            GroupSweeper.retryWhileOverloaded(() -> readAccount(client, group));
+        }
+        if (sequence != ledger.getResetSequence(group) + expectedSequence) {
             throw RunContext.createExistingGroupException(groups.formatId(group));
         }
     }
 
     private void readMailbox(MailClient client, int group) {
-        Account account = awaitRead(client.readAccount(groups.formatId(group))).value();
+        Account account = readAccount(client, group);
         if (account.getChangeCount() == 0) {
             throw RunContext.createMissingGroupException(groups.formatId(group));
         }
         long messageCount = account.getFoldersList().stream()
                 .mapToLong(FolderCounts::getMessageCount)
                 .sum();
-        ledger.raiseValue(group, SEQUENCE, account.getChangeCount());
-        ledger.raiseValue(group, BASE_SEQUENCE, account.getChangeCount());
-        ledger.raiseValue(group, LAST_UID, account.getLastUid());
+        long changeCount = account.getChangeCount() - account.getResetSequence();
+        long lastUid = account.getLastUid() - account.getResetSequence();
+        ledger.raiseValue(group, SEQUENCE, changeCount);
+        ledger.raiseValue(group, BASE_SEQUENCE, changeCount);
+        ledger.raiseValue(group, LAST_UID, lastUid);
         // The traffic deletes the oldest message, so the rest are the highest UIDs unless a delete has failed.
-        ledger.raiseValue(group, DELETED_UID, account.getLastUid() - messageCount);
+        ledger.raiseValue(group, DELETED_UID, lastUid - messageCount);
+    }
+
+    private Account readAccount(MailClient client, int group) {
+        Account account = awaitRead(client.readAccount(groups.formatId(group))).value();
+        ledger.setResetSequence(group, account.getResetSequence());
+        return account;
     }
 
     private static <T> T awaitRead(CompletableFuture<T> read) {

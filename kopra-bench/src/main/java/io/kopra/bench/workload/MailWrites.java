@@ -62,7 +62,7 @@ final class MailWrites {
                     Operation.SET_FLAGS,
                     Actions.SET_FLAGS,
                     SetFlagsRequest.newBuilder()
-                            .setUid(write.uid)
+                            .setUid(write.resetSequence + write.uid)
                             .setFlags(random.nextInt(ALL_FLAGS + 1))
                             .build());
         } else if (percentile < 80) {
@@ -72,7 +72,7 @@ final class MailWrites {
                     Operation.MOVE,
                     Actions.MOVE_MESSAGE,
                     MoveRequest.newBuilder()
-                            .setUid(write.uid)
+                            .setUid(write.resetSequence + write.uid)
                             .setFolderId(folderId)
                             .build());
         } else if (percentile < 90) {
@@ -80,7 +80,9 @@ final class MailWrites {
             write.runAction(
                     Operation.DELETE,
                     Actions.DELETE_MESSAGE,
-                    DeleteRequest.newBuilder().setItemId(write.uid).build());
+                    DeleteRequest.newBuilder()
+                            .setItemId(write.resetSequence + write.uid)
+                            .build());
         } else if (percentile < 95) {
             write.receiver = random.nextInt(groups.count());
             SendRequest request = SendRequest.newBuilder()
@@ -129,6 +131,7 @@ final class MailWrites {
         private final int group;
         private final String groupId;
         private final long arrivalNanos;
+        private final long resetSequence;
         private final int minSequence;
         private boolean isDelivery;
         /** The message that the write changes, or 0. */
@@ -140,6 +143,7 @@ final class MailWrites {
             this.group = group;
             this.groupId = groups.formatId(group);
             this.arrivalNanos = arrivalNanos;
+            this.resetSequence = ledger.getResetSequence(group);
             this.minSequence = ledger.getValue(group, SEQUENCE);
         }
 
@@ -166,10 +170,11 @@ final class MailWrites {
                 }
                 return false;
             }
-            traffic.checkNotStale(groupId, "the change count before a write", change.getSequence() - 1, minSequence);
-            ledger.raiseValue(group, SEQUENCE, change.getSequence());
+            long sequence = change.getSequence() - resetSequence;
+            traffic.checkNotStale(groupId, "the change count before a write", sequence - 1, minSequence);
+            ledger.raiseValue(group, SEQUENCE, sequence);
             if (isDelivery || receiver >= 0) {
-                ledger.raiseValue(group, LAST_UID, change.getItemId());
+                ledger.raiseValue(group, LAST_UID, change.getItemId() - resetSequence);
                 ledger.addToValue(isDelivery ? group : receiver, DELIVERY_COUNT, 1);
             }
             if (receiver >= 0) {
